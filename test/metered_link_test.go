@@ -152,6 +152,8 @@ func TestNoRestartAndNoOtherContactExceedsTheBudget(t *testing.T) {
 			t.Errorf("after %s, %d files are delivered, expected still %d", name, count, firstCount)
 		}
 	}
+	f.sendFile("event", "urgent", 5000)
+	f.waitForState("event", fleet.FileDelivered)
 	// The reserve is left for records.
 	f.station.MustRun("expire", "--yes", "11")
 	clitest.WaitUntil(t, "the expiry reaches the base", func() bool { return f.base.GetStatus().ExpiredFiles == 1 })

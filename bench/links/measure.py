@@ -9,6 +9,7 @@ budget   the IP bytes of a [[link]] with more files than fit, with crashes and w
 """
 
 import argparse
+import math
 import sys
 from pathlib import Path
 
@@ -53,6 +54,7 @@ def measure_goodput(args: argparse.Namespace, station: Node, base: Node) -> None
     start_node(station, link.get_address(base))
     seconds = measure_seconds(lambda: is_delivered("file.bin"), 4 * args.duration_s)
     stream.join(4 * args.duration_s)
+    bare_seconds.append(math.inf)  # The stream has not finished.
     print(f"bit_s={args.bit_s:g} round_trip_s={args.round_trip_s} outage_s={args.outage_s} bare_s={bare_seconds[0]:.1f} courier_s={seconds} "
           f"ratio={bare_seconds[0] / seconds if seconds else 0:.2f} contact_count={count_contacts(base)} "
           f"link_bytes_per_byte={sum(link.carried_bytes) / size_bytes:.2f} bare_link_bytes_per_byte={sum(bare_link.carried_bytes) / size_bytes:.2f}")

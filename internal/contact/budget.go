@@ -68,14 +68,29 @@ func (c *Contact) countUnsentBytes(header manifest.Header, indexes piece.IndexSe
 	return max(sizeBytes, 0)
 }
 
+func (c *Contact) fitsBudget(header manifest.Header, indexes piece.IndexSet, count int, isUrgent bool) bool {
+	neededBytes := link.EstimateTransferBytes(c.countUnsentBytes(header, indexes, count))
+	if !isUrgent {
+		neededBytes += c.options.Link.GetUrgentBytes()
+	}
+	return neededBytes <= c.getFileBytes()
+}
+
+// canAffordPieces takes the node's mutex.
 func (c *Contact) canAffordPieces(header manifest.Header, indexes piece.IndexSet, count int) bool {
-	return !c.isLimited() || link.EstimateTransferBytes(c.countUnsentBytes(header, indexes, count)) <= c.getFileBytes()
+	if !c.isLimited() {
+		return true
+	}
+	isUrgent := header.ID.IsPush() && isSmallPush(header)
+	c.node.WithState(func(s *node.State) { isUrgent = isUrgent || s.Scheduler.IsUrgent(header.ID) })
+	return c.fitsBudget(header, indexes, count, isUrgent)
 }
 
 // canAffordFile implements [scheduler.LinkLimit.CanAfford]. The caller holds the node's mutex.
 func (c *Contact) canAffordFile(header manifest.Header, indexes piece.IndexSet, count int) bool {
-	canAfford := c.canAffordPieces(header, indexes, count)
-	if !canAfford && c.options.OnUnaffordable != nil && c.plan.Scheduler().IsUrgent(header.ID) {
+	isUrgent := c.plan.Scheduler().IsUrgent(header.ID)
+	canAfford := c.fitsBudget(header, indexes, count, isUrgent)
+	if !canAfford && isUrgent && c.options.OnUnaffordable != nil {
 		c.options.OnUnaffordable(header)
 	}
 	return canAfford
@@ -103,9 +118,12 @@ func (c *Contact) limitRequest(header manifest.Header, admitted piece.IndexSet, 
 	return piece.IndexSet{}, nil
 }
 
-// permitsPush reports whether the link may carry a push. One that is as small as settings counts as urgent, and any other as bulk.
+// isSmallPush reports whether a push is as small as settings. It then counts as urgent, and otherwise as bulk.
+func isSmallPush(header manifest.Header) bool { return header.SizeBytes <= pushAllowanceBytes }
+
+// permitsPush reports whether the link may carry a push.
 func (c *Contact) permitsPush(header manifest.Header) bool {
-	if header.SizeBytes <= pushAllowanceBytes {
+	if isSmallPush(header) {
 		return !c.isLimited() || c.options.Link.MinPriority.Permits(manifest.PriorityUrgent)
 	}
 	return !c.isLimited() || c.options.Link.MinPriority.Permits(manifest.PriorityBulk)

@@ -128,7 +128,7 @@ type Contact struct {
 
 	// The reader owns these.
 	timeouts    timeoutAgreement
-	startupHold startupHold
+	socketTuner socketTuner
 
 	// The event loop owns the remaining fields. The peer's hello sets the first two.
 	plan        *scheduler.Contact

@@ -73,8 +73,8 @@ func (c *Contact) handleLinkMessage(m message) error {
 		if err := c.outbound.window.notePong(time.Now()); err != nil {
 			return err
 		}
-		if conn, canLimit := c.conn.(rateLimiter); canLimit {
-			c.startupHold.update(time.Now(), c.outbound.window.getState(), conn)
+		if conn, isTunable := c.conn.(tunableConn); isTunable {
+			c.socketTuner.update(time.Now(), c.outbound.window.getState(), conn)
 		}
 		c.streamer.windowOpened.Notify() // The offer window grows with the flight window.
 	case timeoutMessage:

@@ -92,21 +92,28 @@ func TestTimeoutFollowsTheRoundTrip(t *testing.T) {
 	}
 }
 
-// recordedRates is a [rateLimiter].
+const cubicMark, bbrMark = -1, -2
+
+// recordedRates is a [tunableConn]. It records a change of the algorithm as its mark.
 type recordedRates []int64
 
 func (r *recordedRates) LimitRate(bytesPerSecond int64) { *r = append(*r, bytesPerSecond) }
 
+func (r *recordedRates) SelectCubic(isCubic bool) {
+	*r = append(*r, map[bool]int64{true: cubicMark, false: bbrMark}[isCubic])
+}
+
 func TestSocketIsHeldOnceAndOnlyWhenTheWindowHasStoppedGrowing(t *testing.T) {
-	for baseRoundTrip, expected := range map[time.Duration]recordedRates{750 * time.Millisecond: {900 << 10 / 2, 0}, 30 * time.Millisecond: nil} {
-		var hold startupHold
+	for baseRoundTrip, expected := range map[time.Duration]recordedRates{750 * time.Millisecond: {900 << 10 / 2, 0}, 30 * time.Millisecond: nil, 2 * time.Second: {cubicMark, bbrMark}} {
+		var tuner socketTuner
 		var rates recordedRates
 		window := windowState{sizeBytes: 1000, baseRoundTrip: baseRoundTrip, targetDelay: 2 * time.Second}
 		for second := range int64(100) {
 			window.sizeBytes = min(2*window.sizeBytes, 1000<<10)
-			hold.update(time.Unix(second, 0), window, &rates)
+			tuner.update(time.Unix(second, 0), window, &rates)
 		}
-		if !slices.Equal(rates, expected) {
+		window.baseRoundTrip = 30 * time.Millisecond
+		if tuner.update(time.Unix(100, 0), window, &rates); !slices.Equal(rates, expected) {
 			t.Errorf("round trip %s: rates %v, expected %v", baseRoundTrip, rates, expected)
 		}
 	}

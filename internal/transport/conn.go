@@ -80,6 +80,8 @@ const (
 	progressCheckInterval = 2 * time.Second
 	// minProgressBytes is less than one full packet, and more than the heartbeats of that interval.
 	minProgressBytes = 512
+	// maxTimeoutCount retransmissions take 15 of TCP's own timeouts, and the next would follow after 16 more.
+	maxTimeoutCount = 4
 )
 
 // processStart is the origin of the monotonic timestamps in [silenceMonitor].
@@ -90,6 +92,8 @@ type tcpProgress struct {
 	// ackedBytes includes an estimate of those that the peer has acknowledged selectively or twice.
 	ackedBytes      uint64
 	dataPacketCount uint32
+	// timeoutCount is how often in a row the oldest packet has been retransmitted without an answer.
+	timeoutCount uint8
 }
 
 // silenceMonitor measures how long a Read has been waiting for the network. Time in which the
@@ -153,10 +157,13 @@ func (m *silenceMonitor) getLastReadTime(fallback time.Time) time.Time {
 	return fallback
 }
 
-// isSilent reports whether a Read has been blocked for so long that a new connection is better.
+// isSilent reports whether a Read has been blocked for so long that a new connection is better. With a long
+// timeout, this node's own bytes show that sooner than the peer's rare heartbeats.
 func (m *silenceMonitor) isSilent() bool {
 	readStart := time.Duration(m.readStart.Load())
-	return readStart != 0 && time.Since(processStart)-readStart > max(MinSilenceTimeout, time.Duration(m.timeout.Load())/4)
+	silence := time.Since(processStart) - readStart
+	return readStart != 0 && silence > MinSilenceTimeout &&
+		(silence > time.Duration(m.timeout.Load())/4 || m.readProgress().timeoutCount >= maxTimeoutCount)
 }
 
 func getRemoteAddress(socket net.Conn) netip.AddrPort {

@@ -27,7 +27,7 @@ func TestReadOutlastsTheRepairOfALostPacket(t *testing.T) {
 				start := time.Now()
 				monitor := &silenceMonitor{Conn: local, readProgress: func() tcpProgress {
 					seconds := min(time.Since(start), repairDuration) / time.Second
-					return tcpProgress{test.perSecond.ackedBytes * uint64(seconds), test.perSecond.dataPacketCount * uint32(seconds)}
+					return tcpProgress{ackedBytes: test.perSecond.ackedBytes * uint64(seconds), dataPacketCount: test.perSecond.dataPacketCount * uint32(seconds)}
 				}}
 				monitor.timeout.Store(int64(timeout))
 				_, err := monitor.Read(make([]byte, 1))

@@ -59,7 +59,7 @@ func readTCPInfo(conn *net.TCPConn) (info unix.TCPInfo) {
 
 func readTCPProgress(conn *net.TCPConn) tcpProgress {
 	info := readTCPInfo(conn)
-	return tcpProgress{info.Bytes_acked + uint64(info.Sacked+info.Dsack_dups)*uint64(info.Snd_mss), info.Data_segs_in}
+	return tcpProgress{info.Bytes_acked + uint64(info.Sacked+info.Dsack_dups)*uint64(info.Snd_mss), info.Data_segs_in, info.Retransmits}
 }
 
 func readTCPTraffic(conn *net.TCPConn) tcpTraffic {
@@ -88,5 +88,18 @@ func (c *Conn) LimitRate(bytesPerSecond int64) {
 		_ = setSocketOptions(socket, func(descriptor int) error { // It fails only on a closed socket.
 			return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, value)
 		})
+	}
+}
+
+// SelectCubic selects CUBIC, or otherwise BBR, unless the system forbids that.
+func (c *Conn) SelectCubic(isCubic bool) {
+	selectAlgorithm := selectBBR
+	if isCubic {
+		selectAlgorithm = func(descriptor int) error {
+			return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+		}
+	}
+	if socket, err := c.TCP.SyscallConn(); err == nil {
+		_ = setSocketOptions(socket, selectAlgorithm) // The other algorithm is only slower.
 	}
 }

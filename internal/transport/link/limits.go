@@ -68,6 +68,9 @@ func (l Limits) getBudgetBytes() int64 {
 // getReserveBytes returns the part of the budget that files, the catalogue and hints leave to acks, health and requests.
 func (l Limits) getReserveBytes() int64 { return min(l.getBudgetBytes()/5, maxReserveBytes) }
 
+// GetUrgentBytes returns what other files leave, beyond the reserve, for an urgent file later in the day.
+func (l Limits) GetUrgentBytes() int64 { return l.getReserveBytes() / 2 }
+
 // getTimeout returns a contact timeout whose heartbeats take at most a quarter of the reserve, as far as maxTimeout permits.
 func (l Limits) getTimeout() time.Duration {
 	return min(max(day/time.Duration(max(l.getReserveBytes()/4/timeoutBytes, 1)), defaultTimeout), maxTimeout).Truncate(time.Second)

@@ -141,7 +141,11 @@ func (a *account) checkRoom(limits Limits) error {
 func (s *Set) ExceedsBudgets(priority manifest.Priority, payloadBytes int64) (exceeds bool) {
 	for _, l := range s.links {
 		if l.MinPriority.Permits(priority) {
-			if exceeds = EstimateTransferBytes(payloadBytes) > l.account.getRemainingBytes(l.Limits)-l.getReserveBytes(); !exceeds {
+			neededBytes := EstimateTransferBytes(payloadBytes)
+			if priority != manifest.PriorityUrgent {
+				neededBytes += l.GetUrgentBytes()
+			}
+			if exceeds = neededBytes > l.account.getRemainingBytes(l.Limits)-l.getReserveBytes(); !exceeds {
 				return false
 			}
 		}
