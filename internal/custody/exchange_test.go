@@ -156,7 +156,7 @@ func listAuthors(l *Ledger) (nodes []fleet.NodeID) {
 }
 
 func TestNodesGetOnlyWhatConcernsTheirStations(t *testing.T) {
-	const stationCount = maxSmallFleetCount + 1
+	const stationCount = MaxSmallFleetCount + 1
 	base, stations, relays := buildFleet(t, stationCount)
 	base.MarkRelay(relays[5].self.id, RelayLost, 1, 0)
 	runContact(t, relays[0], base)
@@ -182,7 +182,7 @@ func TestNodesGetOnlyWhatConcernsTheirStations(t *testing.T) {
 }
 
 func TestNewRelayCarriesEveryAckAndOnlyTheHintsOfASmallFleet(t *testing.T) {
-	for stationCount, expectedAuthorCount := range map[int]int{maxSmallFleetCount: 2 + 2*maxSmallFleetCount, maxSmallFleetCount + 1: 2} {
+	for stationCount, expectedAuthorCount := range map[int]int{MaxSmallFleetCount: 2 + 2*MaxSmallFleetCount, MaxSmallFleetCount + 1: 2} {
 		base, stations, _ := buildFleet(t, stationCount)
 		relay := startNode(2*firstTestRelayID, 1)
 		if runContact(t, relay, base); len(listAuthors(relay)) != expectedAuthorCount || len(relay.holders) > 0 {
@@ -419,5 +419,17 @@ func TestContactWithoutThirdRelaysNeitherListsNorSendsTheirHints(t *testing.T) {
 	}
 	if authors := listAuthors(stations[0]); len(authors) != 3 || c.sentBytes > maxBytes || stations[0].GetHint(testBaseID, KindRequest, Chunk{Station: firstTestStationID}) == nil {
 		t.Errorf("the station has the profiles of %v after a contact of %d bytes, expected 3, at most %d bytes, and its request", authors, c.sentBytes, maxBytes)
+	}
+}
+
+func TestLastingContactTellsOfFewRelaysWithoutAStation(t *testing.T) {
+	base, gateway := startNode(testBaseID, 1), startNode(firstTestRelayID, 1)
+	c := runContact(t, gateway, base)
+	for index := range fleet.NodeID(3 * MaxSmallFleetCount) {
+		runContact(t, startNode(2*firstTestRelayID+index, 1), base)
+		c.exchangeRecords()
+	}
+	if count := len(listAuthors(gateway)) - 2; count != MaxSmallFleetCount {
+		t.Errorf("the gateway has the profiles of %d other relays, expected %d", count, MaxSmallFleetCount)
 	}
 }

@@ -10,17 +10,19 @@ import (
 
 // This file decides which records a peer of protocol version 3 has a use for. See docs/formats/gossip.md.
 
-// maxSmallFleetCount bounds what a node gets besides the records of its own stations: the stations whose hints a relay
-// without any takes from the base, the relays without a station of which every node hears, and the neighbors through one relay.
-const maxSmallFleetCount = 16
+// MaxSmallFleetCount bounds what a node gets besides the records of its own stations: the stations that a relay
+// without any takes from its peer, the relays without a station of which every node hears, and the neighbors through one relay.
+const MaxSmallFleetCount = 16
 
 // scope is what a peer is sent.
 type scope struct {
 	// servedStations are those whose hints the peer takes. It is empty if that is the base, which takes all.
 	servedStations map[fleet.NodeID]bool
 	// planned has the section of each station that the two nodes compare, and compared those that the peer has answered.
-	planned, compared               map[fleet.NodeID]sectionKind
-	hasUnassigned, omitsThirdRelays bool
+	planned, compared map[fleet.NodeID]sectionKind
+	// unassigned has the relays without a station of which the peer is told. It is nil if this node knew too many at the start.
+	unassigned       map[fleet.NodeID]bool
+	omitsThirdRelays bool
 	// plannedRevision is the ledger's scopeRevision from which planned was derived, or 0 if that is outdated.
 	plannedRevision uint64
 }
@@ -84,7 +86,7 @@ func (x *exchange) planSection(station fleet.NodeID, kind sectionKind) {
 // planNeighbors adds the reports of the stations that share the relay a with one of the peer's. Their claims compete for
 // its disk, and the stations end a deadlock together. A relay of many stations would make the whole fleet neighbors.
 func (x *exchange) planNeighbors(a *author) {
-	if x.omitsThirdRelays || !a.hasRole(fleet.RoleRelay) || len(a.profile.Stations) > maxSmallFleetCount {
+	if x.omitsThirdRelays || !a.hasRole(fleet.RoleRelay) || len(a.profile.Stations) > MaxSmallFleetCount {
 		return
 	}
 	if slices.ContainsFunc(a.profile.Stations, func(station fleet.NodeID) bool { return x.servedStations[station] }) {
@@ -95,7 +97,7 @@ func (x *exchange) planNeighbors(a *author) {
 }
 
 // listServedStations returns the stations that peer serves, or is about to: a relay serves each station that it
-// meets, and without any it takes those of its peer.
+// meets, and without any it takes those of its peer if they are few.
 func (l *Ledger) listServedStations(peer *Summary) []fleet.NodeID {
 	switch x := peer.exchange; {
 	case x.receiverRole == fleet.RoleStation:
@@ -106,10 +108,12 @@ func (l *Ledger) listServedStations(peer *Summary) []fleet.NodeID {
 		return []fleet.NodeID{l.self.id}
 	case len(peer.stations) > 0:
 		return peer.stations
-	case x.senderRole == fleet.RoleRelay:
+	case x.senderRole == fleet.RoleBase:
+		return l.listKnownStations(MaxSmallFleetCount)
+	case len(l.listOwnStations()) <= MaxSmallFleetCount:
 		return l.listOwnStations()
 	}
-	return l.listKnownStations(maxSmallFleetCount)
+	return nil
 }
 
 // listKnownStations returns the stations that have a certificate, a profile or a hint of this node, or nil if they exceed maxCount.
@@ -157,8 +161,11 @@ func (l *Ledger) queueOpening(x *exchange) {
 	for range l.iterateUnassigned(x.direction) {
 		count++
 	}
+	if count <= MaxSmallFleetCount {
+		x.unassigned = map[fleet.NodeID]bool{}
+	}
 	// A peer lists its own in any case, so that it gets the reports of those that have since found a station.
-	if x.hasUnassigned = count <= maxSmallFleetCount || x.receiverRole == fleet.RoleBase; count > 0 || x.receiverRole != fleet.RoleBase {
+	if count > 0 || x.receiverRole != fleet.RoleBase {
 		x.queuedSections = append(x.queuedSections, section{kind: sectionUnassigned})
 	}
 }
@@ -193,7 +200,7 @@ func (l *Ledger) areFactsInScope(facts topic, peer *Summary) bool {
 	case facts.node == x.sender || facts.node == x.receiver || slices.Contains(l.fleetWideNodes, facts.node):
 		return true
 	}
-	return l.getRole(facts.node) != fleet.RoleStation && x.isRelayInScope(l.authorByID[facts.node])
+	return l.getRole(facts.node) != fleet.RoleStation && x.admitRelay(facts.node, l.authorByID[facts.node])
 }
 
 func (l *Ledger) isFeedInScope(a *author, station fleet.NodeID, peer *Summary) bool {
@@ -211,17 +218,23 @@ func (l *Ledger) isFeedInScope(a *author, station fleet.NodeID, peer *Summary) b
 	case l.getAuthorRole(a) == fleet.RoleStation:
 		return x.compared[a.id]&sectionStationReports != 0
 	}
-	return x.isRelayInScope(a)
+	return x.admitRelay(a.id, a)
 }
 
-// isRelayInScope reports whether the peer gets the certificate and the reports of a, which may be nil.
-func (x *exchange) isRelayInScope(a *author) bool {
+// admitRelay reports whether the peer gets the certificate and the reports of relay, whose author a may be nil.
+func (x *exchange) admitRelay(relay fleet.NodeID, a *author) bool {
 	for station := range a.iterateStations {
 		if x.compared[station] == sectionWholeStation {
 			return true
 		}
 	}
-	return x.hasUnassigned && !a.hasStation()
+	if a.hasStation() {
+		return false
+	}
+	if x.unassigned != nil && len(x.unassigned) < MaxSmallFleetCount {
+		x.unassigned[relay] = true
+	}
+	return x.unassigned[relay] || x.receiverRole == fleet.RoleBase && !x.omitsThirdRelays
 }
 
 // indexCertificate is called after a certificate of node has entered the ledger.

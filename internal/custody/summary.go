@@ -67,8 +67,10 @@ func (s *Summary) Add(record *Record) {
 	}
 	if profile, ok := hint.(*Profile); ok && record.Author == s.node && !slices.Equal(s.stations, profile.Stations) {
 		s.stations = profile.Stations
-		if s.rewindCursors(); s.exchange != nil {
+		if s.exchange != nil {
 			s.exchange.plannedRevision = 0
+		} else {
+			s.rewindCursors()
 		}
 	}
 }

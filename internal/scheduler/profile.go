@@ -148,15 +148,16 @@ func (s *Scheduler) endVisit(now fleet.Time, peer Peer, linkBytes int64, isCut b
 	}
 }
 
-// adoptStations makes a relay serve the stations of the first relay that it meets, and of those that it carries for.
-// A gateway carries for all that call at it.
+// adoptStations makes a relay serve the stations of the relays that it carries for, and of the first that it meets
+// unless that serves many. A gateway carries for all that call at it.
 func (s *Scheduler) adoptStations(peer Peer) {
 	profile := s.ledger.GetProfile(peer.ID)
 	if profile == nil || s.config.Role != fleet.RoleRelay || peer.Role != fleet.RoleRelay {
 		return
 	}
 	isNew := func(station fleet.NodeID) bool { return !slices.Contains(s.profile.Stations, station) }
-	if slices.ContainsFunc(profile.Stations, isNew) && (len(s.profile.Stations) == 0 || s.IsGateway() || s.isCloser(s.config.Self, peer.ID)) {
+	isFirst := len(s.profile.Stations) == 0 && len(profile.Stations) <= custody.MaxSmallFleetCount
+	if slices.ContainsFunc(profile.Stations, isNew) && (isFirst || s.IsGateway() || s.isCloser(s.config.Self, peer.ID)) {
 		for _, station := range profile.Stations {
 			s.addStation(station)
 		}
