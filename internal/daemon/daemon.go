@@ -206,7 +206,7 @@ func (d *daemon) runServices(ctx context.Context) error {
 		}
 	}
 	if d.Host == nil {
-		group.Go(func() error { manageMemory(ctx); return nil })
+		group.Go(func() error { manageMemory(ctx, selectGarbageLimit(d.identity.Role)); return nil })
 	}
 	group.Go(func() error { d.transport.Run(ctx); return nil })
 	group.Go(func() error { d.runLinks(ctx); return nil })

@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/storage/buffer"
 )
 
@@ -17,20 +18,30 @@ const (
 	maxIdleAllocationBytes = 1 << 20
 	// minReleaseAllocationBytes is how much is allocated between two releases, at least.
 	minReleaseAllocationBytes = 16 << 20
-
-	// Garbage may grow to the size of the live heap, as by default, but beyond maxGarbageBytes only to
-	// minGarbagePercent of it.
-	maxGarbageBytes   = 64 << 20
-	minGarbagePercent = 40
 )
+
+// garbageLimit lets garbage grow to the size of the live heap, as by default, but beyond maxBytes only to
+// minPercent of it.
+type garbageLimit struct {
+	maxBytes   uint64
+	minPercent int
+}
+
+// selectGarbageLimit gives a relay, which has 128 MiB, less than the other roles.
+func selectGarbageLimit(role fleet.Role) garbageLimit {
+	if role == fleet.RoleRelay {
+		return garbageLimit{16 << 20, 25}
+	}
+	return garbageLimit{64 << 20, 40}
+}
 
 // manageMemory limits the garbage beside a large index, and returns unused memory to the system
 // after each period of work, until ctx ends. See journal/daemon-memory.md.
-func manageMemory(ctx context.Context) {
+func manageMemory(ctx context.Context, limit garbageLimit) {
 	var bytesAtCheck, bytesAtRelease uint64
 	for ticks := time.Tick(memoryCheckInterval); ; {
 		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(computeGarbagePercent(readMetric("/gc/heap/live:bytes")))
+			debug.SetGCPercent(limit.computePercent(readMetric("/gc/heap/live:bytes")))
 		}
 		allocatedBytes := readMetric("/gc/heap/allocs:bytes")
 		if allocatedBytes-bytesAtCheck < maxIdleAllocationBytes && allocatedBytes-bytesAtRelease >= minReleaseAllocationBytes {
@@ -48,8 +59,8 @@ func manageMemory(ctx context.Context) {
 	}
 }
 
-func computeGarbagePercent(liveBytes uint64) int {
-	return max(int(100*maxGarbageBytes/max(liveBytes, maxGarbageBytes)), minGarbagePercent)
+func (g garbageLimit) computePercent(liveBytes uint64) int {
+	return max(int(100*g.maxBytes/max(liveBytes, g.maxBytes)), g.minPercent)
 }
 
 func readMetric(name string) uint64 {
