@@ -40,7 +40,7 @@ func (*BasisList) Kind() Kind { return KindBasisList }
 func (l *BasisList) Subject() Chunk { return Chunk{Station: l.Station} }
 
 func (l *BasisList) appendTo(b []byte) []byte {
-	return AppendIDSet(wire.AppendUint32(b, l.Station), l.Contents)
+	return appendLeadingIDs(wire.AppendUint32(b, l.Station), l.Contents)
 }
 
 func readBasisList(d *wire.Decoder) Body {

@@ -39,6 +39,7 @@ type Ledger struct {
 	outlines             map[Chunk]*outlineTable
 	inherited            map[hintKey]*Record // the hints of earlier runs that this run has published again
 	requests             requestIndex
+	oversized            []*Record
 	successor            successorBase
 	hintBytes            int // the memory of the other nodes' hints
 
@@ -90,6 +91,7 @@ func (l *Ledger) Watch(watcher func(removed, added *Record)) {
 
 func (l *Ledger) notifyWatchers(removed, added *Record) {
 	l.revision++
+	l.indexOversized(removed, added)
 	l.indexBaseRequests(cmp.Or(added, removed))
 	for _, watcher := range l.watchers {
 		watcher(removed, added)

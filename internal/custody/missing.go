@@ -29,7 +29,7 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 	if !peer.IsBacklogged {
 		other = append(other, l.listForgottenCatalogue(peer)...)
 	}
-	return append(urgent, m.urgent...), other
+	return l.omitOversized(append(urgent, m.urgent...)), l.omitOversized(other)
 }
 
 // listing is one call of [Ledger.ListMissing].

@@ -63,7 +63,7 @@ func (*Request) Kind() Kind { return KindRequest }
 func (r *Request) Subject() Chunk { return Chunk{Station: r.Station} }
 
 func (r *Request) appendTo(b []byte) []byte {
-	return AppendIDSet(AppendIDSet(wire.AppendUint32(b, r.Station), r.Expedite), r.Resend)
+	return appendLeadingIDs(appendLeadingIDs(wire.AppendUint32(b, r.Station), r.Expedite), r.Resend)
 }
 
 func readRequest(d *wire.Decoder) Body {
@@ -96,7 +96,7 @@ func (m *PatternMatches) Subject() Chunk { return Chunk{Station: m.Station} }
 func (*PatternMatches) isObsolete(IDSet) bool { return false }
 
 func (m *PatternMatches) appendTo(b []byte) []byte {
-	return AppendIDSet(wire.AppendUint32(b, m.Station), m.Files)
+	return appendLeadingIDs(wire.AppendUint32(b, m.Station), m.Files)
 }
 
 func readPatternMatches(d *wire.Decoder) Body { return &PatternMatches{readNodeID(d), ReadIDSet(d)} }

@@ -3,12 +3,13 @@ package custody
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"courier/internal/format/manifest"
 )
 
-func TestNoAckOutgrowsARecord(t *testing.T) {
+var getRandomHalf = sync.OnceValue(func() IDSet {
 	random := rand.New(rand.NewPCG(1, 2))
 	var half IDSetBuilder
 	for sequence := range uint32(10_000_000) {
@@ -16,7 +17,27 @@ func TestNoAckOutgrowsARecord(t *testing.T) {
 			half.AddRange(manifest.FileID{Station: firstTestStationID, Sequence: sequence}, 1)
 		}
 	}
-	files, base, station := half.Build(), startNode(testBaseID, 1), startNode(firstTestStationID, 1)
+	return half.Build()
+})
+
+func TestNoOtherRecordOutgrowsAFrame(t *testing.T) {
+	files, base, station := getRandomHalf(), startNode(testBaseID, 1), startNode(firstTestStationID, 1)
+	base.ChangeRequests(func(all *Request) { all.Expedite = files })
+	station.PublishVersionList(&VersionList{Known: files})
+	runContact(t, base, station) // which decodes every record
+	if expedited := station.Expedited(); expedited.Len() < files.Len()/5 || !files.ContainsAll(expedited) {
+		t.Errorf("the station expedites %d files, expected at least a fifth of the %d requested", expedited.Len(), files.Len())
+	}
+	if base.CountOversizedRecords() != 1 || station.CountOversizedRecords() != 1 {
+		t.Errorf("the base reports %d oversized records and the station %d, expected 1 each", base.CountOversizedRecords(), station.CountOversizedRecords())
+	}
+	if base.ChangeRequests(func(all *Request) { all.Expedite = IDSet{} }); base.CountOversizedRecords() != 0 {
+		t.Error("the withdrawn request is still reported as oversized")
+	}
+}
+
+func TestNoAckOutgrowsARecord(t *testing.T) {
+	files, base, station := getRandomHalf(), startNode(testBaseID, 1), startNode(firstTestStationID, 1)
 	base.Acknowledge(files)
 	if runContact(t, base, station); !station.Delivered().Equal(files) {
 		t.Errorf("the station has acks of %d files, expected %d", station.Delivered().Len(), files.Len())

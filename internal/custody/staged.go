@@ -22,7 +22,7 @@ func (*StagedFiles) Kind() Kind { return KindStagedFiles }
 func (s *StagedFiles) Subject() Chunk { return Chunk{Station: s.Station} }
 
 func (s *StagedFiles) appendTo(b []byte) []byte {
-	return AppendIDSet(wire.AppendUint32(b, s.Station), s.Files)
+	return appendLeadingIDs(wire.AppendUint32(b, s.Station), s.Files)
 }
 
 func readStagedFiles(d *wire.Decoder) Body {

@@ -29,7 +29,7 @@ func (*Stranded) Subject() Chunk { return Chunk{} }
 func (*Stranded) isObsolete(IDSet) bool { return false }
 
 func (s *Stranded) appendTo(b []byte) []byte {
-	b = manifest.AppendFileID(wire.AppendSize(AppendIDSet(b, s.Files), s.SizeBytes), s.Largest)
+	b = manifest.AppendFileID(wire.AppendSize(appendLeadingIDs(b, s.Files), s.SizeBytes), s.Largest)
 	if s.ExceedsBase {
 		return append(b, 1)
 	}

@@ -13,17 +13,26 @@ func (m *Monitor) getNodeName(id fleet.NodeID) string {
 	return id.String()
 }
 
-// listRefusalWarnings names the nodes whose hints exceed this node's memory for them.
-func (m *Monitor) listRefusalWarnings() []api.Warning {
-	var refused []fleet.NodeID
-	m.Node.WithState(func(s *node.State) { refused = s.Ledger.ListRefusedAuthors() })
-	if len(refused) == 0 {
-		return nil
-	}
+// listGossipWarnings reports the limits at which this node drops records.
+func (m *Monitor) listGossipWarnings() (warnings []api.Warning) {
+	var (
+		refused        []fleet.NodeID
+		oversizedCount int
+	)
+	m.Node.WithState(func(s *node.State) {
+		refused, oversizedCount = s.Ledger.ListRefusedAuthors(), s.Ledger.CountOversizedRecords()
+	})
 	names := make([]string, len(refused))
 	for index, id := range refused {
 		names[index] = m.getNodeName(id)
 	}
-	return []api.Warning{api.NewWarning("hints_refused",
-		"this node has no memory for all that %s reported about pending files, so its lists of files and holders are incomplete", joinNames(names))}
+	if len(names) > 0 {
+		warnings = append(warnings, api.NewWarning("hints_refused",
+			"this node has no memory for all that %s reported about pending files, so its lists of files and holders are incomplete", joinNames(names)))
+	}
+	if oversizedCount > 0 {
+		warnings = append(warnings, api.NewWarning("record_too_large",
+			"a request, or the answer to a restored base, names too many scattered files to travel whole"))
+	}
+	return warnings
 }

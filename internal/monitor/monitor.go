@@ -144,7 +144,7 @@ func (m *Monitor) getLocalStatus() api.Status {
 	})
 	status.Warnings = append(listOwnWarnings(status, storeErrors), status.Warnings...)
 	status.Warnings = append(status.Warnings, m.listStrandedWarnings()...)
-	status.Warnings = append(status.Warnings, m.listRefusalWarnings()...)
+	status.Warnings = append(status.Warnings, m.listGossipWarnings()...)
 	if warning := m.hookWarning.Load(); warning != nil {
 		status.Warnings = append(status.Warnings, *warning)
 	}
