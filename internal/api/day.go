@@ -52,7 +52,7 @@ func (d *Day) AddFile(file File) {
 		d.DeliveredFiles++
 		d.DeliveredBytes += file.SizeBytes
 	case fleet.FileChanging, fleet.FilePartial, fleet.FileReconciling, fleet.FileAccepted, fleet.FileProtected:
-		d.PendingFiles++
+		d.PendingFiles += 1 + file.OtherFileCount
 		d.PendingBytes += file.SizeBytes
 	default:
 		d.ProblemFiles++

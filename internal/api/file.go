@@ -19,6 +19,8 @@ type File struct {
 	ID        string `json:"id"`
 	Path      Path   `json:"path"`
 	SizeBytes int64  `json:"size_bytes"`
+	// OtherFileCount is the number of further files that SizeBytes includes under a [Grouping].
+	OtherFileCount int `json:"-"`
 	// SavedBytes is the part of SizeBytes that does not travel. The base knows it once it has a piece.
 	SavedBytes int64 `json:"saved_bytes,omitempty"`
 	// SHA256 is the hexadecimal hash of the content.
@@ -120,6 +122,18 @@ const (
 	PatternSearch PatternMode = "search"
 )
 
+// Grouping lets a station list many pending files as one [File] that has [File.OtherFileCount].
+type Grouping int
+
+// The values of [Grouping].
+const (
+	GroupNothing Grouping = iota
+	// GroupByAcceptance joins files that have the same state, and were accepted within seconds.
+	GroupByAcceptance
+	// GroupByDates also requires the same [File.ListDates].
+	GroupByDates
+)
+
 // FileQuery selects files. A zero field matches every file.
 type FileQuery struct {
 	// Pattern is a file ID, a path, a directory or a glob. At the base it can also be a destination.
@@ -134,6 +148,8 @@ type FileQuery struct {
 	OmitsHistory bool `json:"omits_history,omitempty"`
 	// SkipsVersionLookup is faster, but a superseded file's Reason and Destination are then those of a current one.
 	SkipsVersionLookup bool `json:"-"`
+	// Grouping is for a query that selects all pending files of a station, in any order.
+	Grouping Grouping `json:"-"`
 	// IsNewestFirst reverses the order, which is otherwise the history and then the undelivered files.
 	IsNewestFirst bool `json:"newest_first,omitempty"`
 	// Since (inclusive) and Until (exclusive) bound the acceptance time.

@@ -72,6 +72,9 @@ func ListDays(ctx context.Context, service Service, query api.FileQuery) (days [
 func listUndelivered(ctx context.Context, service Service, scope api.FileQuery, visit func(api.File)) error {
 	pending := scope
 	pending.OmitsHistory = true
+	if scope == (api.FileQuery{}) {
+		pending.Grouping = api.GroupByDates
+	}
 	queries := []api.FileQuery{pending}
 	for _, start := range listDaysWithExpiries(service) {
 		expired := scope

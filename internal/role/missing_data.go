@@ -57,7 +57,7 @@ func (m missingData) addFile(file api.File, dates []string, cause string) {
 		if m[date][cause] == nil {
 			m[date][cause] = &fileGroup{exampleName: cmp.Or(file.Path.Quote(), file.ID, "a watched directory")}
 		}
-		m[date][cause].fileCount++
+		m[date][cause].fileCount += 1 + file.OtherFileCount
 	}
 }
 

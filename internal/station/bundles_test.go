@@ -2,6 +2,7 @@ package station_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -247,5 +248,37 @@ func TestMembersBeyondTheCutOffTravelOnlyAfterAnApproval(t *testing.T) {
 		approve(f.members[3:]...)
 		f.requireMemberStates(f.base, fleet.FileDelivered)
 		f.requireEmptyStores()
+	})
+}
+
+func TestGroupedListHasTheTotalsOfTheFullOne(t *testing.T) {
+	runBacklogTest(t, func(f *backlogFleet) {
+		sendFiles := func(directory string) {
+			for index := range 40 {
+				f.station.Send(fmt.Sprint(directory, index), 100+index, api.SendOptions{LossTolerance: new(0)})
+			}
+		}
+		sendFiles("bundled/")
+		f.relay.Visit(f.base, f.station)
+		sendFiles("waiting/")
+		sumFiles := func(grouping api.Grouping) (totals map[fleet.FileState]api.Day, rowCount int) {
+			totals = map[fleet.FileState]api.Day{}
+			files := f.station.QueryFiles(api.FileQuery{Grouping: grouping})
+			for _, file := range files {
+				total := totals[file.State]
+				total.AddFile(file)
+				totals[file.State] = total
+			}
+			return totals, len(files)
+		}
+		expected, fileCount := sumFiles(api.GroupNothing)
+		if expected[fleet.FileAccepted].PendingFiles != 40 {
+			f.Fatalf("totals = %+v, expected 40 unprotected files", expected)
+		}
+		for _, grouping := range []api.Grouping{api.GroupByAcceptance, api.GroupByDates} {
+			if actual, rowCount := sumFiles(grouping); !maps.Equal(actual, expected) || rowCount >= fileCount {
+				f.Errorf("grouping %d has %+v in %d rows, expected %+v in fewer than %d", grouping, actual, rowCount, expected, fileCount)
+			}
+		}
 	})
 }

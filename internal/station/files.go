@@ -18,7 +18,9 @@ func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(
 	if query.State == fleet.FilePartial {
 		return s.QueryFiles(ctx, query, s.listParts, emit)
 	}
-	return s.QueryFiles(ctx, query, s.listFiles, emit)
+	return s.QueryFiles(ctx, query, func(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error {
+		return s.listFiles(ctx, filter, needsHistory, query.Grouping, emit)
+	}, emit)
 }
 
 // listParts lists the IDs under which increments, replacements and bundles travel, which a revocation must name.
@@ -50,7 +52,7 @@ func (s *Service) listParts(_ context.Context, filter history.Filter, _ bool, em
 // ListDayTotals implements [role.Service].
 func (s *Service) ListDayTotals() []history.DayTotal { return s.store.ListDayTotals() }
 
-func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error {
+func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, grouping api.Grouping, emit func(api.File) error) error {
 	filter.SkipsVersionLookup = true // describeFile does not read Entry.IsSuperseded.
 	listing := s.store.StartListing(filter)
 	emitFile := func(file *store.File) error { return emit(s.describeFile(file)) }
@@ -60,7 +62,19 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 		}
 		return listing.VisitSettled(ctx, emitFile)
 	}
-	listPending := func() error { return listing.VisitPending(ctx, emitFile) }
+	emitGroup := func(file *store.File, fileCount int, sizeBytes int64) error {
+		described := s.describeFile(file)
+		described.OtherFileCount, described.SizeBytes = fileCount-1, sizeBytes
+		return emit(described)
+	}
+	listPending := func() error {
+		if grouping != api.GroupNothing {
+			if err := listing.SummarizeMembers(ctx, grouping == api.GroupByDates, emitGroup); err != nil {
+				return err
+			}
+		}
+		return listing.VisitPending(ctx, emitFile)
+	}
 	return role.ListInOrder(filter, listSettled, listPending, func() error { return s.listUnstoredFiles(filter, emit) })
 }
 

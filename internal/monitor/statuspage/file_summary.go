@@ -46,7 +46,7 @@ func (s *fileSummary) addFile(file api.File, windowStart time.Time) {
 		}
 	case file.ID != "":
 		s.addPendingSpan(file)
-		s.InTransitCount++
+		s.InTransitCount += 1 + file.OtherFileCount
 		s.InTransitBytes += file.SizeBytes
 		if file.State != fleet.FileProtected {
 			s.addFileAtRisk(file)
@@ -67,12 +67,12 @@ func (s *fileSummary) addPendingSpan(file api.File) {
 }
 
 func (s *fileSummary) addFileAtRisk(file api.File) {
-	s.AtRiskCount++
+	s.AtRiskCount += 1 + file.OtherFileCount
 	s.AtRiskBytes += file.SizeBytes
 	index, _ := slices.BinarySearchFunc(s.AtRisk, file, func(a, b api.File) int {
 		return cmp.Or(a.AcceptedAt.Compare(b.AcceptedAt), cmp.Compare(a.Path, b.Path))
 	})
-	if index < maxListedFiles {
+	if index < maxListedFiles && file.OtherFileCount == 0 {
 		s.AtRisk = slices.Insert(s.AtRisk[:min(len(s.AtRisk), maxListedFiles-1)], index, file)
 	}
 }
@@ -93,7 +93,8 @@ func (c *fileSummaryCache) getSummary(ctx context.Context, source Source, status
 	}
 	summary, fileCount, windowStart := &fileSummary{}, 0, status.Time.Add(-maxWindow)
 	refusedCounts := map[string]int{}
-	summary.Err = source.ListFiles(ctx, api.FileQuery{Since: findScanStart(status), SkipsVersionLookup: true}, func(file api.File) error {
+	query := api.FileQuery{Since: findScanStart(status), SkipsVersionLookup: true, Grouping: api.GroupByAcceptance}
+	summary.Err = source.ListFiles(ctx, query, func(file api.File) error {
 		fileCount++
 		summary.addFile(file, windowStart)
 		if file.State == fleet.FileRefused {

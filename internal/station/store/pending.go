@@ -72,6 +72,15 @@ func (l *Listing) VisitPending(ctx context.Context, visit func(*File) error) err
 	return visitSingles(nil)
 }
 
+// SummarizeMembers is [backlog.Backlog.Summarize] for the members of l, whose filter must select all of them.
+// [Listing.VisitPending] then visits the other files.
+func (l *Listing) SummarizeMembers(ctx context.Context, needsModTime bool, visit func(_ *File, fileCount int, sizeBytes int64) error) (err error) {
+	l.members, err = l.station.backlog.Summarize(ctx, l.members, needsModTime, func(member *directory.Entry, fileCount int, sizeBytes int64) error {
+		return visit(describeMember(member), fileCount, sizeBytes)
+	})
+	return err
+}
+
 // VisitSettled is [Listing.VisitPending] for the other files that match the filter.
 func (l *Listing) VisitSettled(ctx context.Context, visit func(*File) error) error {
 	return l.station.history.Scan(ctx, l.filter, func(entry *history.Entry) error {

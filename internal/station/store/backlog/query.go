@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -162,9 +161,6 @@ type Span struct {
 
 // VisitSpans visits the members among ids. It reads the rows only of the batches that cross an hour.
 func (b *Backlog) VisitSpans(ctx context.Context, ids custody.IDSet, visit func(Span)) error {
-	isInOneHour := func(period versions.Period) bool {
-		return period.Start.UTC().Truncate(time.Hour).Equal(period.End.UTC().Truncate(time.Hour))
-	}
 	b.mutex.Lock()
 	runs := slices.Collect(b.iterateRuns(ids))
 	b.mutex.Unlock()
