@@ -86,7 +86,7 @@ func (e Endpoint[Request, Item]) Handle(server *Server, handler func(context.Con
 func (e Endpoint[Request, Item]) HandleStream(server *Server, handler func(ctx context.Context, request Request, emit func(Item) error) error) {
 	server.mux.HandleFunc("POST "+pathPrefix+e.Name, func(response http.ResponseWriter, httpRequest *http.Request) {
 		ctx := httpRequest.Context()
-		writer := &frameWriter{response: response, encoder: json.NewEncoder(response)}
+		writer := &frameWriter{response: response}
 		defer writer.close()
 		request, err := readRequest[Request](response, httpRequest)
 		if err == nil {
@@ -117,18 +117,22 @@ func readRequest[Request any](response http.ResponseWriter, httpRequest *http.Re
 type frameWriter struct {
 	mutex          sync.Mutex
 	response       http.ResponseWriter
-	encoder        *json.Encoder
 	isFlushPending bool
 }
 
 func (w *frameWriter) writeFrame(value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if !w.isFlushPending {
 		w.isFlushPending = true
 		time.AfterFunc(flushDelay, w.flush)
 	}
-	return w.encoder.Encode(value)
+	_, err = w.response.Write(append(encoded, '\n'))
+	return err
 }
 
 func (w *frameWriter) flush() {

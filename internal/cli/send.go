@@ -3,16 +3,23 @@ package cli
 import (
 	"context"
 	"os"
+	"sync"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"courier/internal/api"
 	"courier/internal/config"
 	"courier/internal/fleet"
 )
 
-// sendBatchSize keeps a request with the longest possible paths within the API's size limit.
-const sendBatchSize = 4096
+const (
+	// sendBatchSize keeps a request with the longest possible paths within the API's size limit.
+	sendBatchSize = 4096
+	// A request starts while sendOverlapSize files of earlier ones are unfinished, so that the station is never idle.
+	sendOverlapSize = 2048
+)
 
 type sendFlags struct {
 	api.SendOptions
@@ -92,15 +99,32 @@ func announceSend(ctx context.Context, client *api.Client) (finish func()) {
 }
 
 func sendSources(ctx context.Context, client *api.Client, options api.SendOptions, list *sourceList, report *sendReport) error {
+	var reportMutex sync.Mutex
+	unfinished := semaphore.NewWeighted(sendBatchSize + sendOverlapSize)
+	group, groupContext := errgroup.WithContext(ctx)
 	for first := 0; first < len(list.sources); first += sendBatchSize {
 		request := api.SendRequest{SendOptions: options, Sources: list.sources[first:min(first+sendBatchSize, len(list.sources))]}
-		err := client.SendFiles(ctx, request, func(event api.SendEvent) error { return report.handleEvent(first+event.Index, event) })
-		report.eraseProgress()
-		if err != nil && report.finishedCount > 0 {
-			return addHint(err, "the files listed above are accepted; repeat the command to send the rest")
-		} else if err != nil {
-			return err
+		if err := unfinished.Acquire(groupContext, int64(len(request.Sources))); err != nil {
+			group.Go(func() error { return context.Cause(groupContext) })
+			break
 		}
+		group.Go(func() error {
+			return client.SendFiles(groupContext, request, func(event api.SendEvent) error {
+				if event.File != nil || event.Error != nil {
+					unfinished.Release(1)
+				}
+				reportMutex.Lock()
+				defer reportMutex.Unlock()
+				return report.handleEvent(first+event.Index, event)
+			})
+		})
+	}
+	err := group.Wait()
+	report.eraseProgress()
+	if err != nil && report.finishedCount > 0 {
+		return addHint(err, "the files listed above are accepted; repeat the command to send the rest")
+	} else if err != nil {
+		return err
 	}
 	return report.printSummary("accepted")
 }

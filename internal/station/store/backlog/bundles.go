@@ -212,7 +212,11 @@ func (b *Backlog) closeIfDue(class bundling.Class, policy bundling.Policy, conta
 // selectMembers returns the first members of runs that fit into a bundle.
 func (b *Backlog) selectMembers(runs []run, policy bundling.Policy) (members []bundle.Member, extents []extent, isFull bool, _ error) {
 	var queue bundling.Queue
-	var pathBytes int
+	var pathBytes, candidateCount int
+	for _, r := range runs {
+		candidateCount += r.count
+	}
+	members = make([]bundle.Member, 0, min(candidateCount, policy.MaxMemberCount, int(policy.MaxBundleBytes/bundling.MemberOverheadBytes)))
 	for _, r := range runs {
 		entries, err := b.listEntries(r)
 		if err != nil {

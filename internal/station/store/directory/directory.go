@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
@@ -46,6 +47,9 @@ type Directory struct {
 	Entries      []Entry
 }
 
+// TypicalEntryBytes is enough for most results of [AppendEntry].
+const TypicalEntryBytes = 288
+
 // AppendEntry appends the encoding of entry.
 func AppendEntry(b []byte, entry *Entry) []byte {
 	b = wire.AppendUvarint(wire.AppendSize(manifest.AppendHeader(b, entry.Header), entry.Offset), entry.ManifestBytes)
@@ -62,6 +66,7 @@ func ReadEntry(d *wire.Decoder) Entry {
 
 // Append appends the encoding of directory.
 func Append(b []byte, directory Directory) []byte {
+	b = slices.Grow(b, len(directory.Entries)*TypicalEntryBytes)
 	b = wire.AppendUvarint(wire.AppendSize(b, directory.PayloadBytes), len(directory.Entries))
 	for index := range directory.Entries {
 		b = AppendEntry(b, &directory.Entries[index])

@@ -57,7 +57,7 @@ func getRowID(batch *Batch, index int) int64 {
 
 // InsertBatch adds batch, which summarizes entries.
 func (t *Table) InsertBatch(batch *Batch, entries []directory.Entry) error {
-	encoded, ends := make([]byte, 0, 192*len(entries)), make([]int, len(entries))
+	encoded, ends := make([]byte, 0, directory.TypicalEntryBytes*len(entries)), make([]int, len(entries))
 	for index, entry := range entries { // Encoding needs no lock.
 		entry.Secret.Path = ""
 		encoded = directory.AppendEntry(encoded, &entry)
@@ -128,8 +128,13 @@ func (t *Table) queryEntries(sql string, arguments ...any) (entries []directory.
 }
 
 // ListRange returns count versions of batch from firstIndex on.
-func (t *Table) ListRange(batch *Batch, firstIndex, count int) ([]directory.Entry, error) {
-	return t.queryEntries("SELECT path, entry FROM versions WHERE id BETWEEN ? AND ? ORDER BY id", getRowID(batch, firstIndex), getRowID(batch, firstIndex+count-1))
+func (t *Table) ListRange(batch *Batch, firstIndex, count int) (entries []directory.Entry, err error) {
+	err = t.db.Transact(func(tx *database.Tx) (err error) {
+		entries, err = appendEntries(make([]directory.Entry, 0, count), tx,
+			"SELECT path, entry FROM versions WHERE id BETWEEN ? AND ? ORDER BY id", getRowID(batch, firstIndex), getRowID(batch, firstIndex+count-1))
+		return err
+	})
+	return entries, err
 }
 
 // ListMatching returns the versions of batch for which isMatch is true. It decodes no other.
