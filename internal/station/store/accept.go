@@ -147,7 +147,7 @@ func (s *Station) useInput(ctx context.Context, request Request, use func(*input
 		if releaseDescriptor(); err != nil {
 			return err
 		}
-		return use(in)
+		return s.useShortInput(in, use)
 	}
 	defer releaseDescriptor()
 	return s.useSource(ctx, request, func(in *input) error {

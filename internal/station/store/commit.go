@@ -115,6 +115,7 @@ func (s *Station) storeSmallFile(a *acceptance) (*source, error) {
 	if a.isMember {
 		key = batchKey{true, bundling.Class{Priority: src.Priority, LossTolerance: src.LossTolerance}}
 	}
+	a.releaseProcessor()
 	return src, s.joinBatch(key, a.newPayload(src, encoded.Bytes()))
 }
 

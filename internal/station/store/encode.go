@@ -63,6 +63,7 @@ func (s *Station) admitInput(a *acceptance) error {
 				return err
 			}
 		}
+		a.releaseProcessor()
 		select {
 		case <-released:
 		case <-timeout:

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"courier/internal/format/manifest"
 	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
@@ -27,6 +29,8 @@ type input struct {
 	// unfrozen, if not nil, is the input from which file is derived, and its stamp must not change.
 	unfrozen   *input
 	isDatabase bool
+	// processorSlots is set while the input has one; see [Station.useShortInput].
+	processorSlots *semaphore.Weighted
 }
 
 // A StallRetrier is a [Request.FS] on which reads can hang.

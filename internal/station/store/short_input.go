@@ -9,6 +9,7 @@ import (
 	"os"
 	"syscall"
 
+	"courier/internal/format/manifest"
 	"courier/internal/station/store/snapshot"
 	"courier/internal/storage/vfs"
 )
@@ -16,6 +17,9 @@ import (
 // maxShortInputBytes limits the sources that are read in one operation. Watching each system call for a stall, and
 // freezing the file, would cost several times more than reading it.
 const maxShortInputBytes = 64 << 10
+
+// maxProcessorSlots is more than the mutexes of the store can keep busy.
+const maxProcessorSlots = 8
 
 // A TimedRunner is a [Request.FS] whose operations can hang.
 type TimedRunner interface {
@@ -47,6 +51,26 @@ func (s *Station) readShortInput(ctx context.Context, request Request) (_ *input
 		return nil, err
 	}
 	return &input{Request: request, ctx: ctx, file: file, info: file.info}, nil
+}
+
+// useShortInput calls use, which has one of a few processor slots until it waits for space or for its commit. Otherwise
+// hundreds of acceptances would queue for each mutex, which then hands over to one goroutine at a time.
+func (s *Station) useShortInput(in *input, use func(*input) error) error {
+	if in.info.Size() < minDeltaBytes && in.Priority != manifest.PriorityUrgent {
+		if err := s.processorSlots.Acquire(in.ctx, 1); err != nil {
+			return err
+		}
+		in.processorSlots = s.processorSlots
+		defer in.releaseProcessor()
+	}
+	return use(in)
+}
+
+func (in *input) releaseProcessor() {
+	if in.processorSlots != nil {
+		in.processorSlots.Release(1)
+		in.processorSlots = nil
+	}
 }
 
 // readShortFile returns nil after any error, which the ordinary way of reading then reports.

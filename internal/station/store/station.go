@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -123,6 +124,7 @@ type Station struct {
 	urgentStreams     *semaphore.Weighted
 	descriptors       *semaphore.Weighted
 	urgentDescriptors *semaphore.Weighted
+	processorSlots    *semaphore.Weighted
 	batchSlots        concurrency.Semaphore
 	admissionMutex    sync.Mutex // makes the choice of a reservation and the reservation one step; taken before mutex
 	batchMutex        sync.Mutex
@@ -216,6 +218,7 @@ func Open(options Options) (*Station, error) {
 		streams:           semaphore.NewWeighted(maxStreamCount),
 		urgentStreams:     semaphore.NewWeighted(maxUrgentStreamCount),
 		descriptors:       newDescriptorShare(descriptorDivisor),
+		processorSlots:    semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxProcessorSlots))),
 		urgentDescriptors: newDescriptorShare(urgentDescriptorDivisor),
 		salvageRequests:   concurrency.NewSignal(),
 		batchSlots:        concurrency.NewSemaphore(maxConcurrentBatches),
