@@ -82,6 +82,11 @@ func TestCommandsSpeakOfMembersAsFiles(t *testing.T) {
 		}
 		f.relay.Visit(f.base, f.station)
 		f.requireMemberStates(f.station, fleet.FileProtected)
+		for state, expected := range map[fleet.FileState]int{fleet.FileProtected: memberCount, fleet.FileAccepted: 0, fleet.FileSourceLost: 0} {
+			if files := f.station.QueryFiles(api.FileQuery{Pattern: "member", State: state}); len(files) != expected {
+				f.Errorf("%d members are listed as %s, expected %d", len(files), state, expected)
+			}
+		}
 		if file := f.station.GetFile("member/0"); file.ID != f.members[0].ID || file.BundleID == "" || len(file.Holders) != 1 {
 			f.Errorf("file = %+v, expected its own ID, a bundle and one holder", file)
 		}

@@ -19,7 +19,7 @@ func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(
 		return s.QueryFiles(ctx, query, s.listParts, emit)
 	}
 	return s.QueryFiles(ctx, query, func(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error {
-		return s.listFiles(ctx, filter, needsHistory, query.Grouping, emit)
+		return s.listFiles(ctx, filter, needsHistory, query, emit)
 	}, emit)
 }
 
@@ -52,9 +52,12 @@ func (s *Service) listParts(_ context.Context, filter history.Filter, _ bool, em
 // ListDayTotals implements [role.Service].
 func (s *Service) ListDayTotals() []history.DayTotal { return s.store.ListDayTotals() }
 
-func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, grouping api.Grouping, emit func(api.File) error) error {
+func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, query api.FileQuery, emit func(api.File) error) error {
 	filter.SkipsVersionLookup = true // describeFile does not read Entry.IsSuperseded.
 	listing := s.store.StartListing(filter)
+	if query.State != "" && query.State != fleet.FileAccepted && query.State != fleet.FileProtected {
+		listing.OmitMembers()
+	}
 	emitFile := func(file *store.File) error { return emit(s.describeFile(file)) }
 	listSettled := func() error {
 		if !needsHistory {
@@ -68,8 +71,8 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 		return emit(described)
 	}
 	listPending := func() error {
-		if grouping != api.GroupNothing {
-			if err := listing.SummarizeMembers(ctx, grouping == api.GroupByDates, emitGroup); err != nil {
+		if query.Grouping != api.GroupNothing {
+			if err := listing.SummarizeMembers(ctx, query.Grouping == api.GroupByDates, emitGroup); err != nil {
 				return err
 			}
 		}

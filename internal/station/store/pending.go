@@ -72,6 +72,9 @@ func (l *Listing) VisitPending(ctx context.Context, visit func(*File) error) err
 	return visitSingles(nil)
 }
 
+// OmitMembers removes from l the files that were pending members at its start.
+func (l *Listing) OmitMembers() { l.members = custody.IDSet{} }
+
 // SummarizeMembers is [backlog.Backlog.Summarize] for the members of l, whose filter must select all of them.
 // [Listing.VisitPending] then visits the other files.
 func (l *Listing) SummarizeMembers(ctx context.Context, needsModTime bool, visit func(_ *File, fileCount int, sizeBytes int64) error) (err error) {
