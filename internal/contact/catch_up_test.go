@@ -50,6 +50,30 @@ func TestRelayOfAnotherStationEndsCatchUpOnlyAfterARoundTrip(t *testing.T) {
 	}
 }
 
+func TestNewsOfTheBaseFromAnotherStationEndsNoCatchUp(t *testing.T) {
+	nodes := roletest.NewFleet(t)
+	base := nodes.StartNode("base", fleet.RoleBase, 1e9)
+	station, otherStation := nodes.StartNode("station", fleet.RoleStation, 1e9), nodes.StartNode("other", fleet.RoleStation, 1e9)
+	truck, drone := nodes.StartNode("truck", fleet.RoleRelay, 1e9), nodes.StartNode("drone", fleet.RoleRelay, 1e9)
+	sled := nodes.StartNode("sled", fleet.RoleRelay, 1e9)
+	truck.Visit(station, base)
+	drone.Visit(otherStation, base)
+	station.ReplaceStationStore()
+	drone.Visit(station, otherStation)
+	nodes.Clock.Advance(time.Hour)
+	sled.Visit(otherStation, base, otherStation)
+	drone.Visit(otherStation, station)
+	if !station.GetCore().Node.IsCatchingUp() {
+		t.Fatal("IsCatchingUp() = false although no relay of the station has met the base, expected true")
+	}
+	drone.Visit(base)
+	station.Restart()
+	drone.Visit(station)
+	if station.GetCore().Node.IsCatchingUp() {
+		t.Error("IsCatchingUp() = true after the relay's round trip to the base and a restart, expected false")
+	}
+}
+
 type unencryptedConn struct{ net.Conn }
 
 func (c unencryptedConn) ReadRaw(buffer []byte) (int, error) { return c.Read(buffer) }

@@ -144,7 +144,6 @@ type Contact struct {
 	ackWait     ackWait
 
 	peerKnewNode, peerKnewEarlierStore bool // before this contact
-	hasReceivedBaseProfile             bool // The peer sends only one that this node lacks.
 
 	peerEpoch fleet.Epoch
 	// lostFeedVersion is that of the last record that the peer returns of a lost store, or zero.

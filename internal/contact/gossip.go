@@ -51,10 +51,10 @@ func (c *Contact) addInformedPeer(s *node.State) {
 }
 
 // isPeerInformed reports whether the peer can know what this node has lost. A relay that has only the catalogue
-// of the present store must have heard from the base since it began to serve this station.
+// of the present store must bring the base's answer to a query from after the restore.
 func (c *Contact) isPeerInformed() (isInformed bool) {
 	c.node.WithState(func(s *node.State) {
-		isInformed = c.peerKnewEarlierStore || c.peerKnewNode && (c.peer.Role == fleet.RoleBase || c.hasReceivedBaseProfile && s.Scheduler.GetHopCount(c.peer.ID) > 0)
+		isInformed = c.peerKnewEarlierStore || c.peerKnewNode && (c.peer.Role == fleet.RoleBase || s.Ledger.HasBaseAnswered(c.node.Identity.ID))
 	})
 	return isInformed
 }
@@ -85,9 +85,6 @@ func (c *Contact) mergeRecords(encodedRecords recordsMessage) {
 	}
 	for _, record := range append(known, records...) {
 		c.peerSummary.Add(record)
-		if profile, isProfile := record.Body.(*custody.Profile); isProfile && profile.Role == fleet.RoleBase {
-			c.hasReceivedBaseProfile = true
-		}
 		if !record.IsFact() && record.Author == c.node.Identity.ID && record.Version == c.lostFeedVersion {
 			c.node.WithState(c.addInformedPeer)
 		}

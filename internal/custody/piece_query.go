@@ -238,3 +238,10 @@ func (l *Ledger) AnswerPieceQuery(station fleet.NodeID, waiting []WaitingDelta, 
 	}
 	l.Publish(report)
 }
+
+// HasBaseAnswered reports whether a base has answered the present query of station.
+func (l *Ledger) HasBaseAnswered(station fleet.NodeID) bool {
+	return slices.ContainsFunc(l.ListPieceReporters(station, l.GetPieceQuery(station).Token), func(node fleet.NodeID) bool {
+		return l.getRole(node) == fleet.RoleBase
+	})
+}

@@ -76,6 +76,7 @@ func (s *Service) advancePieceQuery() {
 	s.loadPieceQuery()
 	token := q.query.Token
 	if token == 0 {
+		s.Node.WithState(func(state *node.State) { s.publishPieceQuery(state.Ledger) })
 		return
 	}
 	s.Node.WithState(func(state *node.State) {
@@ -127,8 +128,14 @@ func (q *pieceQueryState) startQuery() {
 	}
 }
 
+// publishPieceQuery gives a station that is catching up at least a query without files. The base's answer to
+// that shows a round trip since the restore.
 func (s *Service) publishPieceQuery(ledger *custody.Ledger) {
-	if query := s.publisher.pieceQuery.query; ledger.GetPieceQuery(s.Identity.ID).Token != query.Token {
+	query := s.publisher.pieceQuery.query
+	if own := s.Node.Lineage.GetState(); query.Token == 0 && own.IsCatchingUp && len(own.Epochs) > 0 {
+		query.Token = (uint64(own.Epochs[0])+uint64(own.RestoredAt.Unix()))<<1 | 1 // It is new with each restore, and outlasts a restart.
+	}
+	if ledger.GetPieceQuery(s.Identity.ID).Token != query.Token {
 		ledger.Publish(&query)
 	}
 }
