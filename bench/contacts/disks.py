@@ -1,6 +1,6 @@
 """Runs each node on an emulated USB hard disk (see hard_disk.py), and counts the requests that reach the device.
 
-The sources are on another disk, the link is unlimited, and JPEG is not recoded, so that the disk is the limit.
+The sources are on another disk, the link is unlimited by default, and JPEG is not recoded, so that the disk is the limit.
 --policy exact-parity sends only parity. The last line is the base's delivery rate in MB of content per second.
 """
 
@@ -11,7 +11,7 @@ import time
 from collections.abc import Iterator
 
 from hard_disk import HardDisk
-from harness import Node, PhaseMeter, count_bytes, list_files, open_fleet, split_cores, verify_copy, wait_until
+from harness import Node, PhaseMeter, count_bytes, limit_link_rate, list_files, open_fleet, split_cores, verify_copy, wait_until
 
 
 @contextlib.contextmanager
@@ -85,6 +85,7 @@ def run_benchmark(args: argparse.Namespace) -> None:
                     print(f"the station's disk was active for {wait_until_disk_idle(disks['station'], args.idle_s):.1f} s")
             else:
                 restart_cold(station, disks["station"])
+            limit_link_rate(args.rate_mbit)
             with measure_phase("station->relay (per byte of one payload)", [station, relay], disks, payload_bytes, file_count) as meter:
                 for receiver in relays:
                     station.connect_to(receiver)

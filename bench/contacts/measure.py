@@ -2,7 +2,7 @@
 """Measures contacts between real processes on real content. Every benchmark prints its headline figure last.
 
 It runs in a network namespace that has only loopback, and keeps its files in TMPDIR. Nodes take their cores from the
-affinity mask, so start it under taskset. It needs Python 3.11, iproute2 and util-linux; disks and disk-baseline need root.
+affinity mask, so start it under taskset. It needs Python 3.11, iproute2 and util-linux; disks, disk-baseline and windows need root.
 
 example: taskset -c 0-7 bench/contacts/measure.py peers bin/courier DATA_DIRECTORY --rate-mbit 400 --tools rsync-z,courier
 """
@@ -16,6 +16,7 @@ import burst
 import codec
 import contention
 import convoy
+import crowd
 import disk_baseline
 import disks
 import fast_link
@@ -24,9 +25,10 @@ import mix
 import peers
 import phases
 import unloading
+import windows
 from harness import run_command
 
-BENCHMARKS = [burst, codec, contention, convoy, disk_baseline, disks, fast_link, first_copy, mix, peers, phases, unloading]
+BENCHMARKS = [burst, codec, contention, convoy, crowd, disk_baseline, disks, fast_link, first_copy, mix, peers, phases, unloading, windows]
 NAMESPACE_VARIABLE = "COURIER_BENCH_NAMESPACE"
 
 
