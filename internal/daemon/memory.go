@@ -18,6 +18,11 @@ const (
 	maxIdleAllocationBytes = 1 << 20
 	// minReleaseAllocationBytes is how much is allocated between two releases, at least.
 	minReleaseAllocationBytes = 16 << 20
+
+	// Garbage falls to as little as minTightPercent where that keeps the heap within targetHeapBytes, and so the process
+	// within 256 MiB.
+	targetHeapBytes = 208 << 20
+	minTightPercent = 20
 )
 
 // garbageLimit lets garbage grow to the size of the live heap, as by default, but beyond maxBytes only to
@@ -38,11 +43,11 @@ func selectGarbageLimit(role fleet.Role) garbageLimit {
 // manageMemory limits the garbage beside a large index, and returns unused memory to the system
 // after each period of work, until ctx ends. See journal/daemon-memory.md.
 func manageMemory(ctx context.Context, limit garbageLimit) {
+	if os.Getenv("GOGC") == "" {
+		limit.apply(ctx)
+	}
 	var bytesAtCheck, bytesAtRelease uint64
 	for ticks := time.Tick(memoryCheckInterval); ; {
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(limit.computePercent(readMetric("/gc/heap/live:bytes")))
-		}
 		allocatedBytes := readMetric("/gc/heap/allocs:bytes")
 		if allocatedBytes-bytesAtCheck < maxIdleAllocationBytes && allocatedBytes-bytesAtRelease >= minReleaseAllocationBytes {
 			buffer.DropRetained()
@@ -59,8 +64,22 @@ func manageMemory(ctx context.Context, limit garbageLimit) {
 	}
 }
 
+// apply sets the collector's target now and after each collection, until ctx ends. The buffers of a burst are allocated
+// within a second.
+func (g garbageLimit) apply(ctx context.Context) {
+	if ctx.Err() == nil {
+		debug.SetGCPercent(g.computePercent(readMetric("/gc/heap/live:bytes")))
+		runtime.AddCleanup(new(*byte), g.apply, ctx)
+	}
+}
+
 func (g garbageLimit) computePercent(liveBytes uint64) int {
-	return max(int(100*g.maxBytes/max(liveBytes, g.maxBytes)), g.minPercent)
+	liveBytes = max(liveBytes, g.maxBytes)
+	percent := max(int(100*g.maxBytes/liveBytes), g.minPercent)
+	if tightPercent := int(100*targetHeapBytes/liveBytes) - 100; tightPercent >= minTightPercent {
+		return min(percent, tightPercent)
+	}
+	return percent
 }
 
 func readMetric(name string) uint64 {
