@@ -31,6 +31,7 @@ type Writer struct {
 	fileSystem vfs.FS
 	path       string
 	file       vfs.File
+	meter      *WriteMeter // may be nil
 
 	buffer       []byte // the segment being filled, or nil
 	contentBytes int64
@@ -58,6 +59,9 @@ func Create(fileSystem vfs.FS, path string) (*Writer, error) {
 func (w *Writer) ExpectBytes(contentBytes int64) {
 	w.expectedSegmentCount = contentBytes / SegmentDataBytes
 }
+
+// SetMeter reports the writes of full segments to meter.
+func (w *Writer) SetMeter(meter *WriteMeter) { w.meter = meter }
 
 // Offset returns the content offset of the next byte.
 func (w *Writer) Offset() int64 { return w.contentBytes }
@@ -112,6 +116,10 @@ func (w *Writer) flushSegment() {
 	}
 	w.writes.Go(func() (err error) {
 		sealed := sealSegment(data, countColumns(len(data)/PageBytes))
+		if w.meter != nil && len(data) == SegmentDataBytes && holeEnd == 0 {
+			w.meter.update(1, 0)
+			defer w.meter.update(-1, len(sealed))
+		}
 		if holeStart > 0 {
 			_, err = w.file.WriteBulkAt(sealed[:holeStart], segmentIndex*segmentBytes)
 		}

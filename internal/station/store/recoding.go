@@ -103,7 +103,7 @@ func (s *Station) mayDeferCompression(a *acceptance) bool {
 
 func (s *Station) describeLinks(conditions RecodingConditions) effort.Links {
 	contactAge := s.options.Now().Sub(*s.contactStartedAt.Load()).Abs()
-	return effort.Links{IsConnected: conditions.IsConnected, ContactAge: contactAge, SlowestRate: conditions.SlowestRate}
+	return effort.Links{IsConnected: conditions.IsConnected, ContactAge: contactAge, SlowestRate: conditions.SlowestRate, DiskRate: s.writeMeter.GetRate()}
 }
 
 func (s *Station) mayRecode() bool {

@@ -112,6 +112,9 @@ type spoolFile struct {
 func (s *Station) createSpoolFile(suffix string) (string, *spool.Writer, error) {
 	name := fmt.Sprintf("%012d-%s%s", s.spoolNumber.Add(1), s.epoch, suffix)
 	writer, err := spool.Create(s.options.FS, s.getSpoolPath(name))
+	if err == nil {
+		writer.SetMeter(&s.writeMeter)
+	}
 	return name, writer, err
 }
 

@@ -28,6 +28,7 @@ import (
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/spool"
 	"courier/internal/station/store/backlog"
 	"courier/internal/station/store/effort"
 	"courier/internal/station/store/production"
@@ -106,6 +107,7 @@ type Station struct {
 
 	// Acceptance.
 	codec             *compression.Codec
+	writeMeter        spool.WriteMeter
 	budget            *effort.Budget
 	improvements      *effort.Backlog
 	improvedPaths     sync.Map      // from a path that an improvement has locked to its context.CancelFunc

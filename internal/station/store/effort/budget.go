@@ -53,6 +53,8 @@ type Links struct {
 	ContactAge time.Duration
 	// SlowestRate is the bytes per second of the slowest known leg, or 0.
 	SlowestRate float64
+	// DiskRate is the bytes per second that the station's own disk takes, or 0.
+	DiskRate float64
 }
 
 // A Budget meters the compression that acceptances wait for. It is safe for concurrent use.
@@ -71,7 +73,10 @@ func NewBudget(coderCount int) *Budget { return &Budget{coderCount: coderCount} 
 // [Backlog] could do it later. refund returns the charge for some of the bytes, which turned out not to need the method.
 func (b *Budget) Spend(method Method, sizeBytes int64, links Links, mayDefer bool) (refund func(sizeBytes int64), isAllowed bool) {
 	properties, limit := methodProperties[method], scarceShare
-	if links.IsConnected && links.SlowestRate > 0 && links.SlowestRate < properties.breakEvenRate*float64(b.coderCount) {
+	isLinkSlow := links.IsConnected && links.SlowestRate > 0 && links.SlowestRate < properties.breakEvenRate*float64(b.coderCount)
+	// Coders that outrun the disk speed an acceptance up, and an improvement would use the disk twice more.
+	isDiskSlow := links.DiskRate > 0 && links.DiskRate*properties.costPerByte.Seconds() < float64(b.coderCount)
+	if isLinkSlow || isDiskSlow {
 		return func(int64) {}, true
 	}
 	if links.IsConnected && links.ContactAge >= minParkedAge || !links.IsConnected && !mayDefer {

@@ -22,14 +22,17 @@ func TestBudgetLimitsABurst(t *testing.T) {
 		isFinal       bool
 		expectedCount int
 	}{
-		"no contact":                     {expectedCount: 50},
-		"recoding":                       {method: Recoding, expectedCount: 6},
-		"no later chance":                {method: Recoding, isFinal: true, expectedCount: 1600},
-		"no later chance, a relay waits": {method: Recoding, isFinal: true, links: Links{IsConnected: true}, expectedCount: 6},
-		"parked relay":                   {method: Recoding, links: Links{IsConnected: true, ContactAge: time.Hour}, expectedCount: 1600},
-		"slow leg":                       {links: Links{IsConnected: true, SlowestRate: 2e6}, expectedCount: fileCount},
-		"slow leg, but no contact":       {links: Links{SlowestRate: 2e6}, expectedCount: 50},
-		"leg that outruns recoding":      {method: Recoding, links: Links{IsConnected: true, SlowestRate: 2e6}, expectedCount: 6},
+		"no contact":                      {expectedCount: 50},
+		"recoding":                        {method: Recoding, expectedCount: 6},
+		"no later chance":                 {method: Recoding, isFinal: true, expectedCount: 1600},
+		"no later chance, a relay waits":  {method: Recoding, isFinal: true, links: Links{IsConnected: true}, expectedCount: 6},
+		"parked relay":                    {method: Recoding, links: Links{IsConnected: true, ContactAge: time.Hour}, expectedCount: 1600},
+		"hard disk":                       {links: Links{DiskRate: 80e6}, expectedCount: fileCount},
+		"hard disk that outruns recoding": {method: Recoding, links: Links{DiskRate: 80e6}, expectedCount: 6},
+		"flash disk":                      {links: Links{DiskRate: 400e6}, expectedCount: 50},
+		"slow leg":                        {links: Links{IsConnected: true, SlowestRate: 2e6}, expectedCount: fileCount},
+		"slow leg, but no contact":        {links: Links{SlowestRate: 2e6}, expectedCount: 50},
+		"leg that outruns recoding":       {method: Recoding, links: Links{IsConnected: true, SlowestRate: 2e6}, expectedCount: 6},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			budget := NewBudget(2)
