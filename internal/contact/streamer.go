@@ -105,7 +105,7 @@ func (s *streamer) streamRanges(request *streamRequest, output *stream) {
 	}
 	output.appendMessage(abortMessage{})
 	s.releaseWindow(countRangeBytes(request.header, request.ranges) - output.payloadBytes)
-	if output.endTurn() == nil && !errors.Is(err, piece.ErrNotFound) && !errors.Is(err, errPreempted) && !errors.Is(err, errOverBudget) {
+	if output.endTurn() == nil && output.ctx.Err() == nil && !errors.Is(err, piece.ErrNotFound) && !errors.Is(err, errPreempted) && !errors.Is(err, errOverBudget) {
 		s.logger.Error("piece is unreadable", "file", request.header.ID, "error", err)
 	}
 }
@@ -137,6 +137,9 @@ func (s *stream) openRange(r piece.Range) piece.Writer {
 	s.nextBlock = blockID{ID: piece.ID{File: s.request.header.ID, Index: r.Index}, StripeCount: r.FirstStripe}
 	return s
 }
+
+// Context implements [piece.CancelableWriter].
+func (s *stream) Context() context.Context { return s.ctx }
 
 // WriteBlock implements [piece.Writer].
 func (s *stream) WriteBlock(sealed []byte) error {

@@ -40,6 +40,13 @@ type Writer interface {
 	Abort()
 }
 
+// A CancelableWriter belongs to a link that may be cut while a source still works on its next block.
+type CancelableWriter interface {
+	Writer
+	// Context ends when no further block is needed.
+	Context() context.Context
+}
+
 // DiscardWriter is a [Writer] that accepts every block and keeps none.
 type DiscardWriter struct{}
 

@@ -62,7 +62,7 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 	s.producer.Maintain()
 	err = errors.Join(err, s.removeObsoleteSpools(), s.releaseMembers(), s.history.Maintain(), s.syncRecords(), s.backlog.Maintain(s.syncRecords))
 	err = errors.Join(err, s.saveHookRecord(), s.removeLegacyBasisFiles())
-	if !isIdle {
+	if !isIdle || s.improvements.IsRunning() {
 		s.idleCallCount.Store(0)
 	} else if s.idleCallCount.Add(1) >= minIdleCalls {
 		err = errors.Join(err, s.compactSpool(), s.scrubMembers(ctx), s.scrubSources(ctx))

@@ -107,6 +107,13 @@ func (b *Backlog) Pause() (resume func()) {
 	}
 }
 
+// IsRunning reports whether an improvement is in progress.
+func (b *Backlog) IsRunning() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.running) > 0
+}
+
 // WaitForProgress reports whether an improvement was in progress or due, and if so waits until the backlog has shrunk.
 func (b *Backlog) WaitForProgress(ctx context.Context) bool {
 	for hasWaited := false; ; hasWaited = true {

@@ -29,6 +29,8 @@ type digestChain struct {
 	id              piece.ID
 	firstBlockCount int
 	digests         []piece.Digest
+	// isCut marks the chain of a transfer that has ended early. Its relay needs it however far another one gets.
+	isCut bool
 }
 
 func (c *digestChain) countBlocks() int       { return c.firstBlockCount + len(c.digests) - 1 }
@@ -58,7 +60,9 @@ func (c *chainCache) addChain(chain digestChain) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.chains = slices.DeleteFunc(c.chains, func(other digestChain) bool { return other.id == chain.id })
+	c.chains = slices.DeleteFunc(c.chains, func(other digestChain) bool {
+		return other.id == chain.id && !other.isCut && other.countBlocks() <= chain.countBlocks()
+	})
 	c.chains = append(c.chains[max(len(c.chains)+1-maxChainCount, 0):], chain)
 	c.isChanged = true
 }
@@ -69,7 +73,7 @@ func (c *chainCache) markFinished(id piece.ID) {
 	defer c.mutex.Unlock()
 	c.finished = append(c.finished, id)
 	if len(c.finished) > maxFinishedChainCount {
-		c.chains = slices.DeleteFunc(c.chains, func(chain digestChain) bool { return chain.id == c.finished[0] })
+		c.chains = slices.DeleteFunc(c.chains, func(chain digestChain) bool { return chain.id == c.finished[0] && !chain.isCut })
 		c.finished = c.finished[1:]
 	}
 }
@@ -78,13 +82,14 @@ func (c *chainCache) markFinished(id piece.ID) {
 func (c *chainCache) getChain(id piece.ID, maxBlockCount int) digestChain {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	best := digestChain{id: id, digests: make([]piece.Digest, 1)}
 	for _, chain := range c.chains {
-		if chain.id == id && chain.firstBlockCount <= maxBlockCount {
-			chain.digests = slices.Clone(chain.digests[:min(len(chain.digests), maxBlockCount-chain.firstBlockCount+1)])
-			return chain
+		if chain.id == id && chain.firstBlockCount <= maxBlockCount && chain.countBlocks() > best.countBlocks() {
+			best.firstBlockCount, best.digests = chain.firstBlockCount, chain.digests[:min(len(chain.digests), maxBlockCount-chain.firstBlockCount+1)]
 		}
 	}
-	return digestChain{id: id, digests: make([]piece.Digest, 1)}
+	best.digests = slices.Clone(best.digests)
+	return best
 }
 
 // saveChains writes the cache if it has changed. A failure costs only time, and is not retried.
@@ -111,7 +116,7 @@ func (p *Producer) loadChains() {
 	body, _ := chainFormat.Read(p.options.FS, filepath.Join(p.options.StateDirectory, chainFileName))
 	d := wire.NewDecoder(body)
 	chains := wire.ReadBoundedList(d, maxChainCount, func(d *wire.Decoder) digestChain {
-		chain := digestChain{id: piece.ID{File: manifest.ReadFileID(d), Index: d.ReadUint8()}, firstBlockCount: d.ReadInt()}
+		chain := digestChain{id: piece.ID{File: manifest.ReadFileID(d), Index: d.ReadUint8()}, firstBlockCount: d.ReadInt(), isCut: true}
 		chain.digests = wire.ReadBoundedList(d, maxChainLength, func(d *wire.Decoder) piece.Digest {
 			return piece.Digest(d.ReadFixed(len(piece.Digest{})))
 		})

@@ -1,6 +1,7 @@
 package production
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -22,10 +23,10 @@ type diskQueue struct {
 }
 
 // runRead calls read, which reads about sizeBytes, in a turn of its own.
-func (q *diskQueue) runRead(sizeBytes int, read func() error) error {
+func (q *diskQueue) runRead(ctx context.Context, sizeBytes int, read func() error) error {
 	turn := diskTurn{queue: q}
 	defer turn.end()
-	return turn.runRead(sizeBytes, read)
+	return turn.runRead(ctx, sizeBytes, read)
 }
 
 // A diskTurn keeps the disk between the sequential reads of one goroutine, which calls end before it waits for anything.
@@ -36,7 +37,7 @@ type diskTurn struct {
 }
 
 // runRead calls read, which reads about sizeBytes.
-func (t *diskTurn) runRead(sizeBytes int, read func() error) error {
+func (t *diskTurn) runRead(ctx context.Context, sizeBytes int, read func() error) error {
 	if t.readBytes >= maxTurnBytes {
 		t.end()
 	}
@@ -44,7 +45,11 @@ func (t *diskTurn) runRead(sizeBytes int, read func() error) error {
 		if sizeBytes < minExclusiveReadBytes {
 			return read()
 		}
-		t.queue.turn.Acquire()
+		select {
+		case t.queue.turn <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 		t.startTime = time.Now()
 	}
 	t.readBytes += sizeBytes

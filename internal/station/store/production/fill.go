@@ -1,6 +1,7 @@
 package production
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -10,9 +11,9 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// fillStripes runs one pass over the first missing stripes of target from firstStripe on, at most maxStripeCount. The pass
-// also fills every other piece of the set that is in use. isDone reports that target needs no further pass.
-func (r *sourceReader) fillStripes(ctx context.Context, set *paritySet, target *parityPiece, firstStripe, maxStripeCount int) (isDone bool, err error) {
+// fillStripes runs one pass over the first missing stripes of own[0] from firstStripe on, at most maxStripeCount. The pass
+// also fills the rest of own, and other pieces of the set. isDone reports that own[0] needs no further pass.
+func (r *sourceReader) fillStripes(ctx context.Context, set *paritySet, own []*parityPiece, firstStripe, maxStripeCount int) (isDone bool, err error) {
 	select {
 	case set.passSlot <- struct{}{}:
 		defer set.passSlot.Release()
@@ -20,20 +21,33 @@ func (r *sourceReader) fillStripes(ctx context.Context, set *paritySet, target *
 		return false, ctx.Err()
 	}
 	cache := &r.producer.cache
-	firstStripe, missingCount := cache.findMissingStripes(target, firstStripe)
+	firstStripe, missingCount := cache.findMissingStripes(own[0], firstStripe)
 	if missingCount == 0 {
 		return true, nil
+	}
+	if set.fillerCount.Load() > 1 { // The others may need other stripes.
+		maxStripeCount = min(maxStripeCount, maxWindowStripeCount)
 	}
 	stripeCount, release, err := r.producer.passes.reservePass(ctx, r.Header, min(missingCount, maxStripeCount))
 	if err != nil {
 		return false, err
 	}
 	defer release()
-	pieces := cache.acquireUsedPieces(set)
+	pieces := cache.acquirePassPieces(set, own, firstStripe)
 	defer cache.releasePieces(set, pieces...)
 	outputs := cache.openOutputs(pieces)
 	defer cache.closeOutputs(outputs, r.PlainOffset(firstStripe), r.PlainOffset(firstStripe+stripeCount))
-	return false, r.runPass(ctx, firstStripe, firstStripe+stripeCount, func(stripe int, dataBlocks [][]byte) error {
+	// The oldest contact has the next turn and is the first to be cut, so its pass goes on while others wait.
+	passContext, stopPass := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopPass()
+	stopIfAbandoned := func() {
+		if ctx.Err() != nil && set.fillerCount.Load() <= 1 {
+			stopPass()
+		}
+	}
+	defer context.AfterFunc(ctx, stopIfAbandoned)()
+	err = r.runPass(passContext, firstStripe, firstStripe+stripeCount, func(stripe int, dataBlocks [][]byte) error {
+		stopIfAbandoned()
 		for batch := range slices.Chunk(cache.selectMissing(outputs, stripe), maxRowCount) {
 			if err := r.storeRows(batch, stripe, dataBlocks); err != nil {
 				return err
@@ -41,6 +55,7 @@ func (r *sourceReader) fillStripes(ctx context.Context, set *paritySet, target *
 		}
 		return nil
 	})
+	return false, cmp.Or(err, ctx.Err())
 }
 
 // A pieceOutput is a piece during a pass.

@@ -36,11 +36,16 @@ func (r *sourceReader) startParityBatch(ctx context.Context, ranges []piece.Rang
 	b.set, b.pieces = cache.acquirePieces(r.Header, indexes, r.producer.options.MeasureCacheRoom())
 	ctx, b.stopFiller = context.WithCancel(ctx)
 	pieces, ranges := b.pieces, slices.Clone(ranges)
+	if len(pieces) > 0 {
+		cache.markStarted(pieces[0])
+	}
+	b.set.fillerCount.Add(1)
 	b.filler.Go(func() {
+		defer b.set.fillerCount.Add(-1)
 		var err error // After an error, readBlocks computes its block directly, which reports it.
 		for i := 0; i < len(pieces) && err == nil; i++ {
 			for isDone := false; !isDone && err == nil; {
-				isDone, err = r.fillStripes(ctx, b.set, pieces[i], ranges[i].FirstStripe, maxPassStripeCount)
+				isDone, err = r.fillStripes(ctx, b.set, pieces[i:], ranges[i].FirstStripe, maxPassStripeCount)
 			}
 		}
 		cache.mutex.Lock()
@@ -71,7 +76,7 @@ func (b *parityBatch) waitForBlocks(stripe, maxCount int) int {
 func (b *parityBatch) readBlocks(ctx context.Context, destination []byte, index uint8, firstStripe, blockCount int, isStored bool) error {
 	r := b.source
 	if isStored && b.pieces[0].path != "" {
-		isStored = b.readFile(destination, r.PlainOffset(firstStripe)) == nil
+		isStored = b.readFile(ctx, destination, r.PlainOffset(firstStripe)) == nil
 	}
 	for stripe := firstStripe; stripe < firstStripe+blockCount; stripe++ {
 		block := destination[r.PlainOffset(stripe)-r.PlainOffset(firstStripe):][:r.BlockSize(stripe)]
@@ -88,14 +93,14 @@ func (b *parityBatch) readBlocks(ctx context.Context, destination []byte, index 
 	return nil
 }
 
-func (b *parityBatch) readFile(destination []byte, offset int64) error {
+func (b *parityBatch) readFile(ctx context.Context, destination []byte, offset int64) error {
 	producer, p := b.source.producer, b.pieces[0]
 	file, err := producer.options.FS.OpenFile(p.path, os.O_RDONLY, 0)
 	if err != nil {
 		return err
 	}
 	if p.isPrefilled {
-		err = producer.disk.runRead(len(destination), func() error {
+		err = producer.disk.runRead(ctx, len(destination), func() error {
 			_, err := file.ReadBulkAt(destination, offset)
 			return err
 		})
@@ -112,6 +117,7 @@ func (b *parityBatch) finishPiece() (hasNext bool) {
 	}
 	b.source.producer.cache.releasePieces(b.set, b.pieces[0])
 	b.pieces = b.pieces[1:]
+	b.source.producer.cache.markStarted(b.pieces[0])
 	return true
 }
 

@@ -21,9 +21,9 @@ const CacheSuffix = ".parity"
 
 const (
 	// cacheMemoryBytes limits the pieces that all requests together keep in memory.
-	cacheMemoryBytes = 24 << 20
-	// maxUnusedPieceCount limits what cut contacts leave of one payload.
-	maxUnusedPieceCount = 64
+	cacheMemoryBytes = 16 << 20
+	// maxUnusedPieceCount limits the pieces of one payload that cut contacts have not reached.
+	maxUnusedPieceCount = 32
 )
 
 // A parityPiece holds the plaintext of a parity piece from the pass that computes it until it is sent. A piece is sent
@@ -42,13 +42,16 @@ type parityPiece struct {
 	isFilled  []bool
 	hasFailed bool // a block could not be stored
 	useCount  int
+	// isStarted marks a piece that is or was the next to be sent. After a cut, its relay will ask for the rest.
+	isStarted bool
 	isKept    bool // it stays while it is unused; only kept files count in parityCache.keptBytes
 }
 
 // A paritySet has the parity pieces of one payload, at most one for each index.
 type paritySet struct {
-	header   manifest.Header
-	passSlot concurrency.Semaphore // one pass at a time fills the pieces of all requests
+	header      manifest.Header
+	passSlot    concurrency.Semaphore // one pass at a time fills the pieces of all requests
+	fillerCount atomic.Int32
 
 	// These fields are guarded by parityCache.mutex.
 	pieces    []*parityPiece // in the order of their indexes
@@ -148,7 +151,8 @@ func (c *parityCache) markSent(id piece.ID) {
 }
 
 // acquirePieces returns pieces for as many of the first indexes as possible: the existing ones, and new ones in memory or
-// in files of at most roomBytes. The caller passes them to releasePieces.
+// in files of at most roomBytes. The caller passes them to releasePieces. A pass over a large payload reads k times each
+// piece, so with a new piece it adds the next fresh ones, which later requests will ask for.
 func (c *parityCache) acquirePieces(header manifest.Header, indexes []uint8, roomBytes int64) (set *paritySet, pieces []*parityPiece) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -156,19 +160,28 @@ func (c *parityCache) acquirePieces(header manifest.Header, indexes []uint8, roo
 		set = newParitySet(header)
 	}
 	roomBytes -= c.transientBytes
+	pieceBytes, isLarge, addedCount := header.PlainPieceBytes(), c.sets[header.ID] != nil, 0
 	for _, index := range indexes {
-		switch position, isFound := set.findPiece(index); {
+		position, isFound := set.findPiece(index)
+		fitsMemory, fitsDisk := c.memoryBytes+pieceBytes <= cacheMemoryBytes, pieceBytes <= roomBytes
+		switch {
 		case isFound:
 			set.pieces[position].useCount++
 			pieces = append(pieces, set.pieces[position])
-		case c.memoryBytes+header.PlainPieceBytes() <= cacheMemoryBytes:
-			pieces = append(pieces, c.addPiece(set, index, false))
-		case header.PlainPieceBytes() <= roomBytes:
-			roomBytes -= header.PlainPieceBytes()
+			continue
+		case fitsDisk && (isLarge || !fitsMemory):
+			roomBytes -= pieceBytes
 			pieces = append(pieces, c.addPiece(set, index, true))
+		case fitsMemory:
+			pieces = append(pieces, c.addPiece(set, index, false))
 		default:
 			return set, pieces
 		}
+		addedCount++
+	}
+	for ; isLarge && addedCount > 0 && addedCount < int(header.K) && set.nextIndex < erasure.IndexCount && 2*pieceBytes <= roomBytes; addedCount++ {
+		roomBytes -= 2 * pieceBytes // Half of the room stays for requests.
+		c.addPiece(set, uint8(set.nextIndex), true).useCount = 0
 	}
 	return set, pieces
 }
@@ -187,7 +200,7 @@ func (c *parityCache) acquirePrefillPieces(roomBytes int64) (set *paritySet, pie
 		k := int(set.header.K)
 		rowCount := min(k, erasure.IndexCount-set.nextIndex)
 		for _, p := range set.pieces {
-			if p.isPrefilled {
+			if p.isPrefilled || !slices.Contains(p.isFilled, false) {
 				rowCount--
 			}
 		}
@@ -227,17 +240,31 @@ func (c *parityCache) addPiece(set *paritySet, index uint8, isFile bool) *parity
 	return p
 }
 
-// acquireUsedPieces returns the pieces that any request waits for. The caller passes them to releasePieces.
-func (c *parityCache) acquireUsedPieces(set *paritySet) (pieces []*parityPiece) {
+// acquirePassPieces returns the pieces that a pass from firstStripe on should fill, in the order of their indexes: those
+// of own that are still in use, up to k started ones, and as many others as make k. The later pieces of other requests
+// are left out, because a short contact never reaches them. The caller passes the result to releasePieces.
+func (c *parityCache) acquirePassPieces(set *paritySet, own []*parityPiece, firstStripe int) []*parityPiece {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, p := range set.pieces {
-		if p.useCount > 0 && !p.hasFailed && slices.Contains(p.isFilled, false) {
-			p.useCount++
-			pieces = append(pieces, p)
+	isSelected := map[*parityPiece]bool{}
+	selectPieces := func(maxCount int, isEligible func(*parityPiece) bool) {
+		for _, p := range set.pieces {
+			if len(isSelected) < maxCount && !isSelected[p] && !p.hasFailed && !p.isFilled[firstStripe] && isEligible(p) {
+				isSelected[p] = true
+				p.useCount++
+			}
 		}
 	}
-	return pieces
+	selectPieces(erasure.IndexCount, func(p *parityPiece) bool { return p.useCount > 0 && (p.isStarted || slices.Contains(own, p)) })
+	selectPieces(len(own)+int(set.header.K), func(p *parityPiece) bool { return p.isStarted })
+	selectPieces(int(set.header.K), func(*parityPiece) bool { return true })
+	return slices.DeleteFunc(slices.Clone(set.pieces), func(p *parityPiece) bool { return !isSelected[p] })
+}
+
+func (c *parityCache) markStarted(p *parityPiece) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	p.isStarted = true
 }
 
 func (c *parityCache) releasePieces(set *paritySet, pieces ...*parityPiece) {
@@ -248,9 +275,8 @@ func (c *parityCache) releasePieces(set *paritySet, pieces ...*parityPiece) {
 			c.evictPieces(set, p)
 		}
 	}
-	if unused := slices.DeleteFunc(slices.Clone(set.pieces), func(p *parityPiece) bool { return p.useCount > 0 }); len(unused) > maxUnusedPieceCount {
-		c.evictPieces(set, unused[:len(unused)-maxUnusedPieceCount]...)
-	}
+	unused := slices.DeleteFunc(slices.Clone(set.pieces), func(p *parityPiece) bool { return p.useCount > 0 || p.isStarted })
+	c.evictPieces(set, unused[:max(len(unused)-maxUnusedPieceCount, 0)]...)
 }
 
 // evictPieces frees the unused ones of pieces, and leaves the others to their last user.

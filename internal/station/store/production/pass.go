@@ -25,7 +25,7 @@ const (
 	maxWindowStripeCount = 18
 	// A pass has up to maxPassStripeCount stripes, and all that wait together about maxRoundStripeCount, so that each
 	// contact gets payload before its peer's timeout.
-	maxPassStripeCount  = 128
+	maxPassStripeCount  = 64
 	maxRoundStripeCount = 256
 	minPassStripeCount  = 2
 
@@ -82,12 +82,18 @@ func (r *sourceReader) runPass(ctx context.Context, firstStripe, endStripe int, 
 	}
 	encodings, encodingContext := errgroup.WithContext(ctx)
 	slots := r.producer.passes.encodingSlots
+	turn := diskTurn{queue: &r.producer.disk}
 	var err error
 	for windowStart := firstStripe; windowStart < endStripe && err == nil && encodingContext.Err() == nil; windowStart += windowCount {
 		var window [][]byte
-		window, err = r.readWindow(readers, windowStart, windowCount)
+		window, err = r.readWindow(ctx, &turn, readers, windowStart, windowCount)
 		for i, stripeBuffer := range window {
-			slots.Acquire()
+			select {
+			case slots <- struct{}{}:
+			default:
+				turn.end()
+				slots.Acquire()
+			}
 			encodings.Go(func() error {
 				defer slots.Release()
 				defer buffer.Release(stripeBuffer)
@@ -95,6 +101,7 @@ func (r *sourceReader) runPass(ctx context.Context, firstStripe, endStripe int, 
 			})
 		}
 	}
+	turn.end()
 	for _, reader := range readers {
 		reader.releaseMemory()
 	}
@@ -114,16 +121,16 @@ func (r *sourceReader) newRunReaders(firstStripe, endStripe int) []*runReader {
 }
 
 // readWindow returns a buffer with the data blocks of each of stripeCount stripes, or none after an error.
-func (r *sourceReader) readWindow(readers []*runReader, firstStripe, stripeCount int) ([][]byte, error) {
+func (r *sourceReader) readWindow(ctx context.Context, turn *diskTurn, readers []*runReader, firstStripe, stripeCount int) ([][]byte, error) {
 	window := make([][]byte, stripeCount)
 	for i := range window {
 		window[i] = buffer.Acquire(int(r.K) * r.BlockSize(firstStripe+i))
 	}
-	err := r.producer.disk.runRead(stripeCount*len(window[0]), func() error {
+	err := turn.runRead(ctx, stripeCount*len(window[0]), func() error {
 		for index, reader := range readers {
 			for _, stripeBuffer := range window {
 				blockBytes := len(stripeBuffer) / len(readers)
-				if err := reader.copyBytes(stripeBuffer[index*blockBytes:][:blockBytes]); err != nil {
+				if err := cmp.Or(reader.copyBytes(stripeBuffer[index*blockBytes:][:blockBytes]), ctx.Err()); err != nil {
 					return err
 				}
 			}

@@ -5,6 +5,7 @@ package production
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"courier/internal/format/manifest"
@@ -42,6 +43,7 @@ type Producer struct {
 
 	prefillSet    *paritySet
 	prefillPieces []*parityPiece
+	cancelPrefill atomic.Pointer[context.CancelFunc] // of the latest pass
 }
 
 // New returns a producer with an empty parity cache.
@@ -102,17 +104,27 @@ func (p *Producer) PrefillCache(ctx context.Context) {
 	if len(p.prefillPieces) == 0 {
 		return
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p.cancelPrefill.Store(&cancel)
 	header, isDone := p.prefillSet.header, false
 	payload, err := p.options.OpenPayload(header.ID)
 	if err == nil {
-		reader, last := &sourceReader{header, payload, p}, p.prefillPieces[len(p.prefillPieces)-1]
-		_, err = reader.fillStripes(ctx, p.prefillSet, last, 0, prefillStripeCount)
+		reader := &sourceReader{header, payload, p}
+		_, err = reader.fillStripes(ctx, p.prefillSet, p.prefillPieces, 0, prefillStripeCount)
 		p.cache.logError(payload.Close())
-		_, missingCount := p.cache.findMissingStripes(last, 0)
+		_, missingCount := p.cache.findMissingStripes(p.prefillPieces[0], 0)
 		isDone = missingCount == 0
 	}
 	if isDone || err != nil && ctx.Err() == nil { // The payload reports its own errors, and a request fills the rest.
 		p.stopPrefill()
+	}
+}
+
+// interruptPrefill leaves the disk to a contact. The next call of PrefillCache continues.
+func (p *Producer) interruptPrefill() {
+	if cancel := p.cancelPrefill.Load(); cancel != nil {
+		(*cancel)()
 	}
 }
 
@@ -142,8 +154,16 @@ func (p *Producer) ReadPieces(header manifest.Header, key [manifest.KeyBytes]byt
 		computedRanges[i] = piece.Range{Index: pieceRange.Index, FirstStripe: chains[i].countBlocks()}
 	}
 
-	var writer piece.Writer
-	for b, err := range reader.sealRanges(computedRanges, cipher) {
+	if len(ranges) == 0 {
+		return nil
+	}
+	p.interruptPrefill()
+	// A pass, or the prefix of a resumed piece, can take longer than a contact lasts.
+	ctx, writer := context.Background(), open(ranges[0])
+	if cancelable, isCancelable := writer.(piece.CancelableWriter); isCancelable {
+		ctx = cancelable.Context()
+	}
+	for b, err := range reader.sealRanges(ctx, computedRanges, cipher) {
 		pieceID := piece.ID{File: id, Index: ranges[0].Index}
 		if writer == nil {
 			writer = open(ranges[0])
@@ -153,6 +173,7 @@ func (p *Producer) ReadPieces(header manifest.Header, key [manifest.KeyBytes]byt
 		}
 		if err != nil {
 			writer.Abort()
+			chains[0].isCut = true
 			p.chains.addChain(chains[0])
 			return err
 		}

@@ -131,6 +131,9 @@ func newTestProducer(t *testing.T, roomBytes int64, payloads ...*testPayload) *P
 	t.Cleanup(func() {
 		producer.Close()
 		producer.EvictCache(producer.GetCacheBytes())
+		if !producer.passes.passMemory.TryAcquire(passMemoryBytes) || !producer.passes.stripeMemory.TryAcquire(stripeMemoryBytes) {
+			t.Error("the memory of a pass is still reserved")
+		}
 		entries, _ := fileSystem.ReadDir("/cache")
 		if c := &producer.cache; len(entries) > 0 || c.memoryBytes != 0 || c.transientBytes != 0 || producer.spans.usedBytes != 0 {
 			t.Errorf("%d files, %d bytes of pieces, %d transient bytes and %d bytes of spans remain, expected none",
@@ -224,7 +227,7 @@ func TestPayloadIsReadOnceInLongRuns(t *testing.T) {
 	}
 }
 
-func TestWaitingRequestsShareOnePass(t *testing.T) {
+func TestWaitingRequestsShareThePassForTheirFirstPieces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		payload := newTestPayload(100_000, 4, 1024, 5000)
 		producer := newTestProducer(t, 1<<30, payload)
@@ -233,7 +236,7 @@ func TestWaitingRequestsShareOnePass(t *testing.T) {
 		}
 		var requests sync.WaitGroup
 		for i := range 3 {
-			requests.Go(func() { discardRanges(t, producer, payload, listRanges(4+4*i, 4)) })
+			requests.Go(func() { discardRanges(t, producer, payload, listRanges(4+16*i, 1)) })
 		}
 		synctest.Wait()
 		producer.passes.passMemory.Release(passMemoryBytes)
@@ -265,6 +268,39 @@ func TestStalledLinksBoundMemoryAndBlockNoOther(t *testing.T) {
 		close(cut)
 		requests.Wait()
 	})
+}
+
+func TestOnePassServesTheNextIndexesOfALargePayload(t *testing.T) {
+	payload := newTestPayload(100_000, 4, 1024, 5000)
+	producer := newTestProducer(t, 1<<30, payload)
+	for index := 4; index < 12; index++ {
+		if err := checkRanges(producer, payload, listRanges(index, 1), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if payload.readBytes != 2*payload.header.SizeBytes {
+		t.Errorf("8 pieces read %d bytes, expected two passes of %d", payload.readBytes, payload.header.SizeBytes)
+	}
+}
+
+type cutWriter struct {
+	piece.DiscardWriter
+	ctx context.Context
+}
+
+func (w cutWriter) Context() context.Context { return w.ctx }
+
+func TestCutLinkEndsARequestBeforeItsFirstBlock(t *testing.T) {
+	for _, index := range []uint8{0, 4} {
+		payload := newTestPayload(100_000, 4, 1024, 5000)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		resumed := []piece.Range{{Index: index, FirstStripe: 20}}
+		err := newTestProducer(t, 1<<30, payload).ReadPieces(payload.header, [manifest.KeyBytes]byte{}, payload, resumed, func(piece.Range) piece.Writer { return cutWriter{ctx: ctx} })
+		if !errors.Is(err, context.Canceled) || payload.readBytes > 0 {
+			t.Errorf("index %d: error %v after %d bytes were read, expected %v and none", index, err, payload.readBytes, context.Canceled)
+		}
+	}
 }
 
 func TestReadErrorEndsTheRequest(t *testing.T) {

@@ -68,7 +68,7 @@ func (r *spanReader) takeBlock(span *blockSpan) {
 }
 
 // readDataSpan reads at most maxBytes of adjacent data blocks.
-func (r *spanReader) readDataSpan(span *blockSpan, maxBytes int) error {
+func (r *spanReader) readDataSpan(ctx context.Context, span *blockSpan, maxBytes int) error {
 	first, adjacentCount := r.ranges[0], 1
 	for int(first.Index)+adjacentCount < int(r.K) && adjacentCount < len(r.ranges) &&
 		r.ranges[adjacentCount] == (piece.Range{Index: first.Index + uint8(adjacentCount)}) {
@@ -81,7 +81,7 @@ func (r *spanReader) readDataSpan(span *blockSpan, maxBytes int) error {
 		r.takeBlock(span)
 	}
 	scratch := span.acquireMemory(r.Header, len(r.carry), readBytes)
-	return r.turn.runRead(readBytes, func() error {
+	return r.turn.runRead(ctx, readBytes, func() error {
 		data, err := r.readPadded(scratch, offset, readBytes)
 		if err != nil {
 			return err
@@ -124,10 +124,10 @@ func (r *spanReader) readSpans(ctx context.Context, spans chan<- *blockSpan, acc
 		span, maxBytes := &blockSpan{}, account.reserveSpan(r.Header, r.turn.end)
 		switch {
 		case ctx.Err() != nil:
-			account.releaseSpan(maxBytes)
-			return
+			r.takeBlock(span)
+			span.err = ctx.Err()
 		case r.ranges[0].Index < r.K:
-			span.err = r.readDataSpan(span, maxBytes)
+			span.err = r.readDataSpan(ctx, span, maxBytes)
 		default:
 			span.err = r.readParitySpan(ctx, span, maxBytes)
 		}
@@ -143,18 +143,19 @@ func (r *spanReader) readSpans(ctx context.Context, spans chan<- *blockSpan, acc
 
 // sealRanges iterates over the blocks of ranges in order, while later ones are read and sealed on other cores. A block is
 // valid until the iteration continues. One that comes with an error has no content.
-func (r *sourceReader) sealRanges(ranges []piece.Range, cipher *piece.Cipher) iter.Seq2[sealedBlock, error] {
+func (r *sourceReader) sealRanges(ctx context.Context, ranges []piece.Range, cipher *piece.Cipher) iter.Seq2[sealedBlock, error] {
 	return func(yield func(sealedBlock, error) bool) {
-		ctx, stop := context.WithCancel(context.Background())
+		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		account, spans := r.producer.spans.openAccount(), make(chan *blockSpan, maxRequestSpanCount)
 		defer account.close()
 		reader := &spanReader{sourceReader: r, ranges: slices.Clone(ranges), turn: diskTurn{queue: &r.producer.disk}}
 		go reader.readSpans(ctx, spans, account, cipher)
+		isStopped := false
 		for span := range spans {
 			span.sealing.Wait()
 			for i, b := range span.blocks {
-				if ctx.Err() == nil && !yield(b, span.err) {
+				if isStopped = isStopped || !yield(b, span.err); isStopped {
 					stop()
 				} else if i == 0 {
 					account.startSending()

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// All requests together have about sharedSpanBytes on their way to the links. That is a whole run each for ten requests,
+	// All requests together have about sharedSpanBytes on their way to the links. That is a whole run each for eight requests,
 	// and shorter ones for more. A request that has no span may exceed it, up to maxTotalSpanBytes by more than one block.
-	sharedSpanBytes   = 40 << 20
-	maxTotalSpanBytes = 48 << 20
+	sharedSpanBytes   = 32 << 20
+	maxTotalSpanBytes = 36 << 20
 	// maxRequestSpanBytes lets one request read a span, seal two and send a fourth.
 	maxRequestSpanBytes = 4 * maxRunBytes
 	// maxWaitingSpanBytes applies until the link has taken a block. With the second span, a request that is next keeps the disk.
