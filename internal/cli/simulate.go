@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"courier/internal/config"
 	"courier/internal/evaluation/simulator/compare"
 	"courier/internal/scheduler/policy"
 )
@@ -54,6 +55,8 @@ Exit codes: 0 finished, 1 failure or a violated promise, 2 invalid usage.`,
 	command.Flags().BoolVar(&flags.runner.IsTuned, "tune", false, "search for a baseline's best parameters first")
 	command.Flags().BoolVar(&flags.runner.DeathOracle, "death-oracle", false, "tell every node at once when a relay is destroyed")
 	command.Flags().BoolVar(&flags.runner.IsIndexBlind, "index-blind", false, "copy random pieces of a fixed code instead of fresh or rarest indexes")
+	command.Flags().Var((*config.Size)(&flags.runner.MaxBundleBytes), "bundle-size", "largest bundle, in place of the stations' own")
+	command.Flags().Var((*config.Size)(&flags.runner.MaxMemberBytes), "member-size", "largest file that enters a bundle; 1B makes almost none")
 	flags.addTo(command)
 	return command
 }

@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	nodesSchema    = schema{"nodes.csv", []string{"name", "role", "disk_bytes"}, []string{"kind"}}
+	nodesSchema    = schema{"nodes.csv", []string{"name", "role", "disk_bytes"}, append([]string{"kind"}, rateColumns...)}
 	contactsSchema = schema{"contacts.csv", []string{"start_s", "end_s", "node_a", "node_b", "mbit_s"}, []string{"rtt_ms", "loss_percent", "min_priority", "max_bytes"}}
 	filesSchema    = schema{"files.csv", []string{"time_s", "station", "path", "size_bytes"}, []string{"content", "priority", "loss_tolerance", "compression_ratio", "growth_s"}}
 	faultsSchema   = schema{"faults.csv", []string{"time_s", "node", "fault"}, []string{"duration_s", "value"}}
@@ -93,6 +93,7 @@ func (l *loader) parseNode(r *row) {
 		Role:      getChoice(r, "role", "", RoleStation, RoleRelay, RoleBase),
 		Kind:      r.getText("kind"),
 		DiskBytes: r.getCount("disk_bytes", MaxBytes),
+		Rates:     r.getRates(),
 	}
 	if !IsValidName(node.Name) {
 		r.setError("name is %q, expected only a-z, 0-9 and -", node.Name)

@@ -33,7 +33,7 @@ func loadSample(t *testing.T, overrides map[string]string) (*Scenario, error) {
 }
 
 var sampleScenario = &Scenario{
-	Nodes:    []Node{{"b", RoleBase, "", 2e12}, {"s", RoleStation, "", 5000}, {"r", RoleRelay, "drone", 7000}},
+	Nodes:    []Node{{"b", RoleBase, "", 2e12, Rates{}}, {"s", RoleStation, "", 5000, Rates{}}, {"r", RoleRelay, "drone", 7000, Rates{}}},
 	Contacts: []Contact{{1200, 1500, 1, 2, 12.5, 5, 0}, {2400, 3000, 2, 0, 8, 5, 0}},
 	Files:    []File{{3, 1, "c", 0, ContentRandom, PriorityUrgent, 2, 0, 0}, {9, 1, "a,b", 100, ContentRandom, PriorityNormal, 2, 0, 0}},
 	Faults:   []Fault{{5, 2, FaultClockSkew, 0, -60}},

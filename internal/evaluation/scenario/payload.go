@@ -72,6 +72,9 @@ func (s *Scenario) ConvertToPayloads() Payloads {
 	return p
 }
 
+// GetOriginal returns the file to which the payload at index belongs.
+func (p Payloads) GetOriginal(index int) *File { return &p.original.Files[p.prefixes[index].File] }
+
 // listCutSeconds returns the times at which station cuts increments, in ascending order.
 func (s *Scenario) listCutSeconds(station int) []float64 {
 	cuts, seconds := []float64{}, 0.0

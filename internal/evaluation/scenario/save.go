@@ -39,7 +39,7 @@ func (s *Scenario) Save(directory string) error {
 	}
 	return errors.Join(planErr, tripsErr, stopsErr,
 		writeTable(directory, nodesSchema, s.Nodes, func(n Node) []string {
-			return []string{n.Name, string(n.Role), strconv.FormatInt(n.DiskBytes, 10), n.Kind}
+			return append([]string{n.Name, string(n.Role), strconv.FormatInt(n.DiskBytes, 10), n.Kind}, n.formatCells()...)
 		}),
 		writeTable(directory, contactsSchema, append(contacts, s.MeteredContacts...), func(c MeteredContact) []string {
 			return []string{

@@ -60,6 +60,7 @@ type Node struct {
 	Role      Role
 	Kind      string
 	DiskBytes int64
+	Rates
 }
 
 // KindSatellite is the kind of a relay that moves, but cannot stay longer.

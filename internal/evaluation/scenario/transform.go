@@ -21,13 +21,14 @@ func (s *Scenario) CheckFactor(name string, factor float64) error {
 	return nil
 }
 
-// Scale returns a scenario with file sizes, quotas and link rates multiplied by factor. To keep
+// Scale returns a scenario with file sizes, quotas and rates multiplied by factor. To keep
 // each file's k, the caller multiplies the minimum piece size by the same factor.
 func (s *Scenario) Scale(factor float64) *Scenario {
 	scaled := s.MultiplyLoad(factor)
 	scaled.Nodes, scaled.Contacts = slices.Clone(s.Nodes), slices.Clone(s.Contacts)
 	for i := range scaled.Nodes {
 		scaled.Nodes[i].DiskBytes = ScaleBytes(scaled.Nodes[i].DiskBytes, factor)
+		scaled.Nodes[i].multiply(factor)
 	}
 	for i := range scaled.Contacts {
 		scaled.Contacts[i].MbitPerSecond *= factor

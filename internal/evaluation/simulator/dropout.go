@@ -67,8 +67,10 @@ func findDropout(s *scenario.Scenario) *Dropout {
 func (d *Dropout) recordHeldFiles(sim *simulation) {
 	for _, relay := range d.relays {
 		for _, stored := range sim.nodes[relay].store.files {
-			if !stored.file.isDelivered() {
-				d.isHeld[stored.file.File] = true
+			for _, offered := range stored.file.listOffered() {
+				if !offered.isDelivered() {
+					d.isHeld[offered.File] = true
+				}
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"courier/internal/evaluation/scenario"
 	"courier/internal/fleet"
 	"courier/internal/scheduler"
+	"courier/internal/scheduler/turns"
 )
 
 // A link advances in steps, each of which commits, gossips and plans. A daemon does so several times
@@ -69,6 +70,8 @@ type endpoint struct {
 	tiedBytes int64
 	// conflictsAgedSeconds is the time up to which ageConflicts has counted.
 	conflictsAgedSeconds float64
+	// member is nil unless the node's contacts take turns.
+	member *turns.Member
 }
 
 func (l *link) listEnds() [2]*endpoint { return [2]*endpoint{&l.ends[0], &l.ends[1]} }
@@ -93,6 +96,10 @@ func (sim *simulation) openLink(contact *scenario.Contact, meter *meter) {
 	for i, e := range l.listEnds() {
 		e.powerOn()
 		clocks[i] = e.clock.Read()
+		if e.role == fleet.RoleStation {
+			e.updateBundlingPolicy()
+			e.closeBundles(true)
+		}
 	}
 	l.exchangeHellos()
 	for i, e := range l.listEnds() {
@@ -101,6 +108,7 @@ func (sim *simulation) openLink(contact *scenario.Contact, meter *meter) {
 		}
 		e.contact = e.scheduler.AcceptHello(e.clock, scheduler.Peer{ID: e.peer.id, Role: e.peer.role, Kind: e.peer.Kind, Limit: meter.getLimit()}, clocks[1-i], e.getUsage())
 		e.conflictsAgedSeconds = sim.nowSeconds
+		l.joinTurns(e)
 		if e.role == fleet.RoleRelay && e.peer.role == fleet.RoleBase {
 			sim.recorder.recordPresentedPieces(e.store)
 		}
@@ -154,6 +162,7 @@ func (l *link) runStep() {
 		t.confirm()
 	}
 	for i, e := range l.listEnds() {
+		e.closeBundles(false)
 		l.ageConflicts(e)
 		if e.contact.TakeRetry() {
 			l.sendPeerState(e)
@@ -177,6 +186,9 @@ func (l *link) runStep() {
 	}
 	l.lastStepSeconds = nowSeconds
 	l.scheduleStep(nextSeconds)
+	for _, e := range l.listEnds() {
+		e.assignTurns()
+	}
 }
 
 // ageConflicts calls [scheduler.Contact.AgeConflicts] as a daemon does: once for each contact timeout
@@ -221,15 +233,18 @@ func (l *link) cut() {
 		l.queue[0].keepPrefix()
 	}
 	for _, t := range slices.Concat(unconfirmed, l.queue) {
+		t.releaseDevices()
 		t.unregister()
 	}
 	for _, e := range l.listEnds() {
 		e.commit()
+		e.contact.LeaveTurns()
 		e.contact.End(e.getTime(), l.linkBytes)
 		e.links = slices.DeleteFunc(e.links, func(other *link) bool { return other == l })
 		if e.IsVehicle() && len(e.links) == 0 {
 			l.sim.recorder.VehicleContactSeconds += l.sim.nowSeconds - e.linkedSinceSeconds
 		}
+		e.assignTurns()
 		e.scanProtection()
 		e.wakeLinks(nil)
 	}

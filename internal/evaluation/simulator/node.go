@@ -42,6 +42,7 @@ type node struct {
 
 	stationState
 	driverState
+	deviceState
 }
 
 func newNode(sim *simulation, description scenario.Node) (*node, error) {
@@ -51,13 +52,14 @@ func newNode(sim *simulation, description scenario.Node) (*node, error) {
 	}
 	id := fleet.ComputeNodeID(description.Name)
 	n := &node{Node: description, sim: sim, id: id, role: role, store: newStore(), hardwareClock: hardwareClock{sim: sim}}
+	n.bundlingPolicy = sim.options.buildBundlingPolicy()
 	n.complies = sim.options.Complies(description)
 	return n, nil
 }
 
 // start begins a new run of the daemon from the store and the stored gossip records.
 func (n *node) start(records []*custody.Record) {
-	n.epoch, n.nextSequence = fleet.Epoch(n.sim.random.Uint64())&fleet.MaxEpoch, 0
+	n.epoch, n.nextSequence, n.bundleCount = fleet.Epoch(n.sim.random.Uint64())&fleet.MaxEpoch, 0, 0
 	n.ledger = custody.NewLedger(n.id, n.epoch, nil)
 	n.ledger.FindRole = n.sim.findRole
 	n.ledger.Merge(custody.NewFact(fleet.Authority, &custody.Certificate{Node: n.id, DER: make([]byte, certificateBytes)}, nil))
@@ -105,9 +107,8 @@ func (n *node) removeSettled() {
 			if !f.isDelivered() {
 				n.sim.reportViolation("P4: %s dropped %s before its delivery", n.Name, f.Path)
 			}
-			if n.role == fleet.RoleStation && !f.isAcked {
-				f.isAcked = true
-				n.sim.unackedCount--
+			if n.role == fleet.RoleStation {
+				n.countAck(f)
 			}
 		}
 	}
@@ -126,12 +127,36 @@ func (n *node) receivePieces(f *file, indexes piece.IndexSet, arrivalSeconds flo
 		return
 	}
 	f.lastArrivalSeconds = max(f.lastArrivalSeconds, arrivalSeconds)
-	if storedCount >= int(f.header.K) {
-		f.deliverySeconds = f.lastArrivalSeconds
-		n.newlyDelivered = append(n.newlyDelivered, f.header.ID)
-		n.sim.recorder.backlogBytes -= f.SizeBytes
-		n.sim.undeliveredCount--
+	switch {
+	case storedCount < int(f.header.K) || f.isDecoding:
+	case n.CodingMBPerSecond == 0:
+		n.deliverFile(f, f.lastArrivalSeconds)
+	default:
+		f.isDecoding = true
+		seconds := n.reserveCoding(f.lastArrivalSeconds, f.SizeBytes)
+		n.sim.scheduleEvent(max(seconds, n.sim.nowSeconds), func() {
+			if f.isDecoding = false; n.store.getIndexes(f).Len() >= int(f.header.K) {
+				n.deliverFile(f, seconds)
+				n.commit()
+				n.wakeLinks(nil)
+			}
+		})
 	}
+}
+
+func (n *node) deliverFile(f *file, seconds float64) {
+	n.newlyDelivered = append(n.newlyDelivered, f.header.ID)
+	for _, member := range f.members {
+		n.newlyDelivered = append(n.newlyDelivered, member.header.ID)
+	}
+	for _, offered := range f.listOffered() {
+		if !offered.isDelivered() { // A station that was rolled back bundles its members again.
+			offered.deliverySeconds = seconds
+			n.sim.recorder.backlogBytes -= offered.SizeBytes
+			n.sim.undeliveredCount--
+		}
+	}
+	f.deliverySeconds = seconds
 }
 
 // discardPieces removes pieces and withdraws them from the scheduler.

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 
 	"courier/internal/evaluation/scenario"
@@ -27,6 +26,8 @@ type Options struct {
 	scenario.Operations
 	// MinPieceBytes determines each file's k. Zero selects [manifest.DefaultMinPieceBytes].
 	MinPieceBytes int64
+	// MaxBundleBytes and MaxMemberBytes, unless zero, replace those of the stations' bundling rule.
+	MaxBundleBytes, MaxMemberBytes int64
 	// ResetRelayClocks sets a relay's clock to 1970 between contacts, as a power cut does to a
 	// computer without a real-time clock.
 	ResetRelayClocks bool
@@ -81,7 +82,9 @@ func Run(ctx context.Context, offered *scenario.Scenario, options Options) (*Res
 		sim.options.NewPolicy = options.NewOracle(s, func() float64 { return sim.nowSeconds })
 	}
 	for index := range s.Files {
-		sim.files[index] = file{File: &s.Files[index], deliverySeconds: math.Inf(1), protectionSeconds: math.Inf(1)}
+		f, original := &sim.files[index], payloads.GetOriginal(index)
+		*f = newFile(&s.Files[index])
+		f.mayBeMember, f.contentBytes = original.GrowthSeconds == 0, original.SizeBytes
 	}
 	if err := sim.startNodes(); err != nil {
 		return nil, err

@@ -17,6 +17,9 @@ type store struct {
 	// damaged has the pieces with a flipped byte that the node has not read since.
 	damaged   map[*file]piece.IndexSet
 	usedBytes int64
+	// queues has a station's members that are in no bundle yet. sourceCount is all its pending files, members included.
+	queues      []memberQueue
+	sourceCount int
 }
 
 type storedFile struct {
@@ -37,7 +40,7 @@ func newStore() *store {
 }
 
 func (s *store) clone() *store {
-	return &store{slices.Clone(s.files), maps.Clone(s.positions), slices.Clone(s.prefixes), maps.Clone(s.damaged), s.usedBytes}
+	return &store{slices.Clone(s.files), maps.Clone(s.positions), slices.Clone(s.prefixes), maps.Clone(s.damaged), s.usedBytes, cloneQueues(s.queues), s.sourceCount}
 }
 
 // ensureFile returns the entry of f, which is valid until a file is added or removed.
@@ -63,7 +66,10 @@ func (s *store) resizeFile(stored *storedFile, usedBytes int64) {
 	stored.usedBytes = usedBytes
 }
 
-func (s *store) addSource(f *file) { s.resizeFile(s.ensureFile(f), f.header.SizeBytes) }
+func (s *store) addSource(f *file) {
+	s.resizeFile(s.ensureFile(f), f.header.SizeBytes)
+	s.sourceCount += max(len(f.members), 1)
+}
 
 // addPieces returns the number of pieces of f in the store.
 func (s *store) addPieces(f *file, indexes piece.IndexSet) int {

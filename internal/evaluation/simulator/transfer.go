@@ -21,6 +21,8 @@ type transfer struct {
 	whole   piece.IndexSet
 	// startSeconds is when the first of them starts, minus the link's overtakenSeconds.
 	startSeconds float64
+	// slowdown is the factor by which the devices of the ends prolong the transfer.
+	slowdown float64
 }
 
 // fillQueue plans and admits transfers, from the end with the higher rank first, until the link is
@@ -34,7 +36,7 @@ func (l *link) fillQueue(untilSeconds float64) {
 	}
 	for l.busyUntilSeconds < untilSeconds {
 		sender := l.selectSender()
-		if !sender.hasNextOffer {
+		if !sender.hasNextOffer || !hasTurn(sender) {
 			return
 		}
 		l.queueTransfer(sender, sender.nextOffer)
@@ -62,7 +64,7 @@ func (l *link) selectSender() *endpoint {
 // queueTransfer has the receiver answer offer, and reserves link time for what it admits.
 func (l *link) queueTransfer(sender *endpoint, offer scheduler.Transfer) {
 	f, receiver := l.sim.fileByID[offer.Header.ID], sender.peer
-	t := &transfer{link: l, sender: sender, file: f, offer: offer, resumed: receiver.store.listResumable(f)}
+	t := &transfer{link: l, sender: sender, file: f, offer: offer, slowdown: 1, resumed: receiver.store.listResumable(f)}
 	resumable := piece.CollectIndexes(t.resumed)
 	t.admitted = receiver.contact.Admit(scheduler.Offer{
 		Header: f.header, Indexes: offer.Indexes, Count: offer.Count, ManifestBytes: scheduler.TypicalManifestBytes,
@@ -83,10 +85,8 @@ func (l *link) queueTransfer(sender *endpoint, offer scheduler.Transfer) {
 	l.countBytes(controlBytes, 0)
 	l.busyUntilSeconds = max(l.busyUntilSeconds, l.sim.nowSeconds) + float64(controlBytes)/l.BytesPerSecond()
 	t.startSeconds = l.busyUntilSeconds - l.overtakenSeconds
-	l.busyUntilSeconds += float64(t.whole.Len()) * t.getPieceSeconds(0)
-	for _, r := range t.resumed {
-		l.busyUntilSeconds += t.getPieceSeconds(r.FirstStripe)
-	}
+	t.reserveDevices(t.getRemainingSeconds())
+	l.busyUntilSeconds += t.getRemainingSeconds()
 	l.queue, f.transfers = append(l.queue, t), append(f.transfers, t)
 }
 
@@ -112,7 +112,16 @@ func (t *transfer) measurePiece(firstStripe int) (controlBytes, payloadBytes int
 
 func (t *transfer) getPieceSeconds(firstStripe int) float64 {
 	controlBytes, payloadBytes := t.measurePiece(firstStripe)
-	return float64(controlBytes+payloadBytes) / t.link.BytesPerSecond()
+	return t.slowdown * float64(controlBytes+payloadBytes) / t.link.BytesPerSecond()
+}
+
+// getRemainingSeconds returns the link time of the pieces that have not arrived.
+func (t *transfer) getRemainingSeconds() float64 {
+	seconds := float64(t.whole.Len()) * t.getPieceSeconds(0)
+	for _, r := range t.resumed {
+		seconds += t.getPieceSeconds(r.FirstStripe)
+	}
+	return seconds
 }
 
 // getElapsedSeconds returns the link time that the first missing piece has had.
@@ -176,7 +185,7 @@ func (t *transfer) keepPrefix() {
 	} else {
 		interrupted.Index = slices.Collect(t.whole.All())[0]
 	}
-	sentBytes := int64(t.getElapsedSeconds() * t.link.BytesPerSecond())
+	sentBytes := int64(t.getElapsedSeconds() * t.link.BytesPerSecond() / t.slowdown)
 	t.countBytes(0, sentBytes)
 	blockCount := int(sentBytes / int64(frameBytes+header.SealedBlockSize(0)))
 	stripeCount := min(interrupted.FirstStripe+blockCount, header.StripeCount()-1)

@@ -167,26 +167,19 @@ func (a *Arbiter) Update(now time.Duration) (isContended bool) {
 }
 
 // Assign is [Arbiter.Update] for a caller that knows what the trials would find. isSaturated reports whether some
-// contacts, in the order of their turns, already use all that they share with next.
-func (a *Arbiter) Assign(isSaturated func(running []*Member, next *Member) bool) {
+// contacts together use all of a resource that the node's contacts share.
+func (a *Arbiter) Assign(isSaturated func(running []*Member) bool) {
 	for _, m := range a.members {
 		m.demand = m.getDemand()
 	}
 	a.sortMembers()
-	var running []*Member
-	for _, isPrimary := range []bool{true, false} {
-		for _, m := range a.sorted {
-			if !m.hasDemand() || (m.demand.PrimaryBytes > 0) != isPrimary || m.demand.IsExempt {
-				continue
-			}
-			if len(running) >= a.prober.options.MinSlotCount && isSaturated(running, m) {
-				a.assignTurns(setting{slotCount: len(running), arePeersYielding: a.prober.options.AsksPeersToYield})
-				return
-			}
-			running = append(running, m)
-		}
+	ordered := a.selectMembers((*Member).hasDemand)
+	slices.SortStableFunc(ordered, func(x, y *Member) int { return cmp.Compare(min(y.demand.PrimaryBytes, 1), min(x.demand.PrimaryBytes, 1)) })
+	slotCount := a.prober.options.MinSlotCount
+	for slotCount <= len(ordered) && !isSaturated(ordered[:slotCount]) {
+		slotCount++
 	}
-	a.assignTurns(setting{slotCount: len(a.members)})
+	a.assignTurns(setting{slotCount: slotCount})
 }
 
 func (a *Arbiter) sortMembers() {
