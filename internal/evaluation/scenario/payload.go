@@ -35,7 +35,7 @@ type Prefix struct {
 type Payloads struct {
 	*Scenario
 	original *Scenario
-	// prefixes has, for each payload, the prefix of the original file that ends with it.
+	// prefixes has, for each payload, the prefix of the original file that ends with it. It is nil if the payloads are the files.
 	prefixes []Prefix
 }
 
@@ -43,6 +43,10 @@ type Payloads struct {
 // are the same as its files.
 func (s *Scenario) ConvertToPayloads() Payloads {
 	p := Payloads{Scenario: &Scenario{Nodes: s.Nodes, Contacts: s.Contacts, Faults: s.Faults, MeteredContacts: s.MeteredContacts, Plan: s.Plan, Trips: s.Trips}, original: s}
+	if !slices.ContainsFunc(s.Files, func(f File) bool { return f.GrowthSeconds > 0 || f.CompressionRatio > 1 }) {
+		p.Files = s.Files
+		return p
+	}
 	cutSeconds := map[int][]float64{} // by station
 	for index, file := range s.Files {
 		if file.GrowthSeconds > 0 && cutSeconds[file.Station] == nil {
@@ -73,7 +77,12 @@ func (s *Scenario) ConvertToPayloads() Payloads {
 }
 
 // GetOriginal returns the file to which the payload at index belongs.
-func (p Payloads) GetOriginal(index int) *File { return &p.original.Files[p.prefixes[index].File] }
+func (p Payloads) GetOriginal(index int) *File {
+	if p.prefixes == nil {
+		return &p.Files[index]
+	}
+	return &p.original.Files[p.prefixes[index].File]
+}
 
 // listCutSeconds returns the times at which station cuts increments, in ascending order.
 func (s *Scenario) listCutSeconds(station int) []float64 {
@@ -90,8 +99,11 @@ func (s *Scenario) listCutSeconds(station int) []float64 {
 }
 
 // AssembleDeliveries converts the delivery time of each payload into that of each original file, and
-// into the times at which their prefixes become readable.
+// into the times at which their prefixes become readable, which it omits if no file grows or compresses.
 func (p Payloads) AssembleDeliveries(payloadSeconds []float64) (deliverySeconds []float64, readable []Prefix) {
+	if p.prefixes == nil {
+		return payloadSeconds, nil
+	}
 	deliverySeconds, readable = make([]float64, len(p.original.Files)), slices.Clone(p.prefixes)
 	for index, prefix := range readable {
 		deliverySeconds[prefix.File] = max(deliverySeconds[prefix.File], payloadSeconds[index])

@@ -46,6 +46,9 @@ func (s *Scenario) Scale(factor float64) *Scenario {
 
 // MultiplyLoad returns a scenario with only the file sizes multiplied by factor.
 func (s *Scenario) MultiplyLoad(factor float64) *Scenario {
+	if factor == 1 { // A copy of 14 million files takes 1.3 GB.
+		return new(*s)
+	}
 	return s.changeFiles(func(file *File) { file.SizeBytes = ScaleBytes(file.SizeBytes, factor) })
 }
 
@@ -71,6 +74,9 @@ func (s *Scenario) LimitOfferedDays(dayCount float64) *Scenario {
 // Consecutive files below thresholdBytes of one station, priority, loss tolerance and ratio are merged
 // until they reach it, and are offered at the time of the last. Urgent and growing files are not merged.
 func (s *Scenario) MergeSmallFiles(thresholdBytes int64) *Scenario {
+	if thresholdBytes == 0 {
+		return new(*s)
+	}
 	type class struct {
 		station          int
 		priority         Priority

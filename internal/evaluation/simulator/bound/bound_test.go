@@ -65,3 +65,14 @@ func TestProtocolBound(t *testing.T) {
 		}
 	}
 }
+
+func TestMergingDistantNodesOnlyLoosensTheBound(t *testing.T) {
+	s := scenariotest.NewBuilder().AddFile(0, 60).AddContact(0, 50, "station", "feeder").AddContact(1000, 40, "feeder", "depot").
+		AddContact(2000, 10, "depot", "carrier").AddContact(3000, 100, "carrier", "base").Build()
+	merged := *s
+	merged.Contacts = mergeDistantNodes(s, s.Contacts, s.Files[0].Station)
+	// The whole fleet is limited by the depot's link, and the merged one by the feeder's.
+	if whole, local := New(s).CountBytesWithin(4000, 1), New(&merged).CountBytesWithin(4000, 1); whole/1e6 != 10 || local/1e6 != 40 {
+		t.Errorf("%d bytes arrive in the whole fleet and %d in the merged one, expected 10 MB and 40 MB", whole, local)
+	}
+}

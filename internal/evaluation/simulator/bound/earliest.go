@@ -14,6 +14,11 @@ import (
 // It sweeps time backwards. Nodes that are connected at an instant share the earliest arrival of
 // any of them, which is that instant if one is the base.
 func ComputeEarliestArrivals(s *scenario.Scenario) []float64 {
+	return computeArrivals(s, func(file *scenario.File) float64 { return file.TimeSeconds })
+}
+
+// computeArrivals is [ComputeEarliestArrivals] for a byte that leaves its station at the result of getStartSeconds.
+func computeArrivals(s *scenario.Scenario, getStartSeconds func(*scenario.File) float64) []float64 {
 	// At equal times the sweep opens contacts, then answers offers, then closes contacts.
 	const (
 		contactEnd = iota
@@ -29,8 +34,8 @@ func ComputeEarliestArrivals(s *scenario.Scenario) []float64 {
 	for index, contact := range contacts {
 		events = append(events, event{contact.EndSeconds, contactEnd, index}, event{contact.StartSeconds, contactStart, index})
 	}
-	for index, file := range s.Files {
-		events = append(events, event{file.TimeSeconds, fileOffer, index})
+	for index := range s.Files {
+		events = append(events, event{getStartSeconds(&s.Files[index]), fileOffer, index})
 	}
 	slices.SortFunc(events, func(a, b event) int { return cmp.Or(cmp.Compare(b.seconds, a.seconds), a.kind-b.kind) })
 

@@ -129,23 +129,26 @@ func (n *network) countSlotsBefore(node int, slot int64) int {
 	return sort.Search(len(n.timelines[node]), func(i int) bool { return n.timelines[node][i].slot >= slot })
 }
 
-// computeFlow returns the maximum flow when each file of the network's stations supplies its size
-// at its offer time, and the base demands that size deadlineSeconds later.
-func (n *network) computeFlow(files []scenario.File, deadlineSeconds float64) int64 {
+// computeFlow returns the maximum flow when each file of the network's stations supplies its size times load
+// at its offer time, and the base demands that size deadlineSeconds later. It omits the files that cannot arrive by then.
+func (n *network) computeFlow(offers [][]offer, deadlineSeconds, load float64) int64 {
 	supplyBytes := make([]int64, n.vertexCount)
 	demands := make([]maxflow.Edge, len(n.timelines[n.base]))
 	for index, entry := range n.timelines[n.base] {
 		demands[index] = maxflow.Edge{From: entry.vertex, To: maxflow.Sink}
 	}
-	for _, file := range files {
-		if !slices.Contains(n.stations, file.Station) {
-			continue
-		}
-		supplyIndex := n.countSlotsBefore(file.Station, n.getSlot(file.TimeSeconds))
-		demandIndex := n.countSlotsBefore(n.base, n.getSlot(file.TimeSeconds+deadlineSeconds)+1) - 1
-		if supplyIndex < len(n.timelines[file.Station]) && demandIndex >= 0 {
-			supplyBytes[n.timelines[file.Station][supplyIndex].vertex] += file.SizeBytes
-			demands[demandIndex].ForwardBytes += file.SizeBytes
+	for _, station := range n.stations {
+		for _, o := range offers[station] {
+			if o.earliestSeconds-o.seconds > deadlineSeconds {
+				continue
+			}
+			supplyIndex := n.countSlotsBefore(station, n.getSlot(o.seconds))
+			demandIndex := n.countSlotsBefore(n.base, n.getSlot(o.seconds+deadlineSeconds)+1) - 1
+			if supplyIndex < len(n.timelines[station]) && demandIndex >= 0 {
+				sizeBytes := scenario.ScaleBytes(o.sizeBytes, load)
+				supplyBytes[n.timelines[station][supplyIndex].vertex] += sizeBytes
+				demands[demandIndex].ForwardBytes += sizeBytes
+			}
 		}
 	}
 	return maxflow.Compute(supplyBytes, slices.Concat(demands, n.edges))

@@ -20,16 +20,13 @@ func NewForProtocol(s *scenario.Scenario, handshakeRoundTrips float64) *Bound {
 			shortened.Contacts = append(shortened.Contacts, contact)
 		}
 	}
-	lastBytes := shortened
-	lastBytes.Files = slices.Clone(s.Files)
 	uplinks := make([]uplink, len(s.Nodes))
-	for index, file := range s.Files {
+	return newBound(&shortened, computeArrivals(&shortened, func(file *scenario.File) float64 {
 		if uplinks[file.Station] == nil {
 			uplinks[file.Station] = newUplink(shortened.Contacts, file.Station)
 		}
-		lastBytes.Files[index].TimeSeconds = uplinks[file.Station].findDeparture(file)
-	}
-	return newBound(&shortened, ComputeEarliestArrivals(&lastBytes), true)
+		return uplinks[file.Station].findDeparture(*file)
+	}), true)
 }
 
 // uplink is the cumulative capacity of all contacts of one station, as a piecewise linear function of time.

@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -53,12 +54,15 @@ func (r Runner) ComparePolicies(ctx context.Context, s *scenario.Scenario, polic
 	if bounds[policyNames[0]] == nil {
 		c.Sizing = r.startSizing(ctx, group, reduced, policyNames[0])
 	}
-	group.Go(func() error {
-		b := bound.New(s.ConvertToPayloads().Scenario)
-		for i := 0; i < len(boundFractions) && ctx.Err() == nil; i++ {
-			c.boundLatencies = append(c.boundLatencies, b.FindByteQuantile(boundFractions[i]))
-		}
-		return ctx.Err()
+	group.Go(func() (err error) {
+		c.boundLatencies, err = awaitBound(ctx, func() (latencies []scenario.Latency) {
+			b := bound.New(s.ConvertToPayloads().Scenario)
+			for i := 0; i < len(boundFractions) && ctx.Err() == nil; i++ {
+				latencies = append(latencies, b.FindByteQuantile(boundFractions[i]))
+			}
+			return latencies
+		})
+		return cmp.Or(err, ctx.Err())
 	})
 	return c, group.Wait()
 }

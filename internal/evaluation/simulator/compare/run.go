@@ -103,7 +103,9 @@ func findPolicy(policyName string) (string, scheduler.PolicyFactory, error) {
 // RunPolicy runs a policy of the daemon, a baseline in the form of [baseline.Parse], or the bound.
 func (r Runner) RunPolicy(ctx context.Context, s *scenario.Scenario, policyName string) (*Outcome, error) {
 	if newBound := bounds[policyName]; newBound != nil {
-		return &Outcome{Policy: policyName, Result: &simulator.Result{Result: newBound(s.ConvertToPayloads().Scenario).Measure()}}, nil
+		return awaitBound(ctx, func() *Outcome {
+			return &Outcome{Policy: policyName, Result: &simulator.Result{Result: newBound(s.ConvertToPayloads().Scenario).Measure()}}
+		})
 	}
 	if policyName == CGRName {
 		r.NewOracle = cgr.NewFactory
@@ -117,6 +119,22 @@ func (r Runner) RunPolicy(ctx context.Context, s *scenario.Scenario, policyName 
 		r.NewPolicy = baseline.MakeIndexBlind(factory)
 	}
 	return r.simulateScenario(ctx, s, fullName)
+}
+
+// awaitBound returns the result of compute, or the error of ctx as soon as that ends. One maximum flow can take
+// a minute, so compute is abandoned instead of interrupted.
+func awaitBound[T any](ctx context.Context, compute func() T) (result T, err error) {
+	if err := ctx.Err(); err != nil {
+		return result, err
+	}
+	results := make(chan T, 1)
+	go func() { results <- compute() }()
+	select {
+	case result = <-results:
+		return result, nil
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
 }
 
 func (r Runner) simulateScenario(ctx context.Context, s *scenario.Scenario, fullName string) (*Outcome, error) {

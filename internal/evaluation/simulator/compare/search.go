@@ -31,7 +31,7 @@ func ReduceWorkload(s *scenario.Scenario, fileCount int) *scenario.Scenario {
 // byte_p99 is at most deadlineSeconds, within the range of [bound.SearchLoad].
 func (r Runner) FindSustainedLoad(ctx context.Context, s *scenario.Scenario, policyName string, deadlineSeconds float64) (load float64, err error) {
 	if policyName == BoundName {
-		return bound.New(s.ConvertToPayloads().Scenario).FindSustainedLoad(deadlineSeconds), nil
+		return awaitBound(ctx, func() float64 { return bound.New(s.ConvertToPayloads().Scenario).FindSustainedLoad(deadlineSeconds) })
 	}
 	r.MaxByteP99 = scenario.Latency(deadlineSeconds)
 	load = bound.SearchLoad(s, loadTolerance, func(load float64) bool {
