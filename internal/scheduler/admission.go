@@ -135,6 +135,9 @@ func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, 
 	}
 	// A prefix counts even if it is never resumed, because the store then drops it for another piece.
 	requiredBytes := int64(max(finalCount-held.Len(), admitted.Len()))*pieceBytes - prefixBytes
+	if s.getFreeBytes()-requiredBytes >= s.maxClaimBytes {
+		return true
+	}
 	isShuttleVisit := c.peer.ID == header.ID.Station && isShuttle(s.profile.Visits, c.peer.ID)
 	requiredBytes += s.getClaimedBytes(header, s.config.Self, quotaBytes, isShuttleVisit, c.now, s.countHeldBytes)
 	return requiredBytes <= s.getFreeBytes()

@@ -24,6 +24,22 @@ func (s *Scheduler) handleClaims() {
 	s.allowRetries(nil)
 }
 
+// noteClaims keeps maxClaimBytes current. A disk with that much to spare needs no look at the claims of 500 stations.
+func (s *Scheduler) noteClaims(claims *custody.Claims) {
+	s.maxClaimBytes = max(s.maxClaimBytes, max(claims.Split.SizeBytes, 1)*int64(claims.Split.K))
+	for _, claim := range claims.Files {
+		s.maxClaimBytes = max(s.maxClaimBytes, claim.SizeBytes)
+	}
+}
+
+func (s *Scheduler) restoreMaxClaim() {
+	for record := range s.ledger.Records() {
+		if claims, isClaims := record.Body.(*custody.Claims); isClaims {
+			s.noteClaims(claims)
+		}
+	}
+}
+
 // getCurrentClaims returns the claims of station, or nil if it has published none or has gone silent.
 func (s *Scheduler) getCurrentClaims(station fleet.NodeID, now fleet.Time) *custody.Claims {
 	claims, profile := s.ledger.GetClaims(station), s.ledger.GetProfile(station)

@@ -85,7 +85,7 @@ func (c *Contact) withholdForSpace(f *File) bool {
 		return false
 	}
 	sizeBytes, usableBytes := estimateStartBytes(f.Header), c.space.freeBytes
-	if sizeBytes <= usableBytes {
+	if sizeBytes <= usableBytes && usableBytes-sizeBytes < c.scheduler.maxClaimBytes {
 		usableBytes = c.GetUsableBytes(f)
 	}
 	lackingBytes := sizeBytes - usableBytes

@@ -62,6 +62,8 @@ type Scheduler struct {
 	scan              scanState
 	routes            *routeMap
 	relayClaims       relayClaims
+	// maxClaimBytes is at least the size of every claim in the ledger.
+	maxClaimBytes int64
 
 	profile           custody.Profile
 	isProfileDirty    bool
@@ -92,6 +94,7 @@ func New(config Config, ledger *custody.Ledger) *Scheduler {
 	s.noteRole(config.Self, config.Role)
 	s.restoreProfile()
 	s.restoreSplit()
+	s.restoreMaxClaim()
 	s.restoreStayAccount()
 	ledger.Watch(s.handleRecord)
 	ledger.WatchSettled(s.removeSettled)
@@ -159,6 +162,7 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 		s.directiveCount++
 		s.discardPlans()
 	case *custody.Claims:
+		s.noteClaims(body)
 		s.handleClaims()
 	case *custody.Stranded:
 		s.invalidateRoutes()

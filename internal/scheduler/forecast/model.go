@@ -123,6 +123,11 @@ func (m *Model) Fit(s *scheduler.Scheduler, now fleet.Time, peer scheduler.Peer)
 	m.findDepots()
 }
 
+// Release frees the memory of the model until the next [Model.Fit].
+func (m *Model) Release() {
+	*m = Model{Stretch: m.Stretch, nextStretch: m.nextStretch, stretchedAt: m.stretchedAt}
+}
+
 // fitAnalogs prepares the model for sampling, which takes most of the time of a fit.
 func (m *Model) fitAnalogs() {
 	m.fitTrips()

@@ -174,7 +174,9 @@ func (a *Arbiter) Assign(isSaturated func(running []*Member) bool) {
 	}
 	a.sortMembers()
 	ordered := a.selectMembers((*Member).hasDemand)
-	slices.SortStableFunc(ordered, func(x, y *Member) int { return cmp.Compare(min(y.demand.PrimaryBytes, 1), min(x.demand.PrimaryBytes, 1)) })
+	slices.SortStableFunc(ordered, func(x, y *Member) int {
+		return cmp.Compare(min(y.demand.PrimaryBytes, 1), min(x.demand.PrimaryBytes, 1))
+	})
 	slotCount := a.prober.options.MinSlotCount
 	for slotCount <= len(ordered) && !isSaturated(ordered[:slotCount]) {
 		slotCount++

@@ -21,6 +21,8 @@ import (
 const (
 	secondsPerHour = 3600
 	hoursPerDay    = 24
+	// maxIdleModelNodes is the size up to which a model, which takes about 20 kB for each node, is kept between contacts.
+	maxIdleModelNodes = 128
 	// stationHopCount is above the hop count of every relay.
 	stationHopCount = forecast.NoRoute + 1
 )
@@ -59,6 +61,17 @@ func New(s *scheduler.Scheduler) scheduler.Policy {
 // NewPlanner implements [scheduler.Policy].
 func (p *policy) NewPlanner(c *scheduler.Contact) scheduler.Planner {
 	return &planner{policy: p, contact: c, startedAt: c.Now(), sliced: map[*scheduler.File]batch{}}
+}
+
+// ObserveTransfer implements [scheduler.Observer].
+func (p *policy) ObserveTransfer(*scheduler.Contact, *scheduler.File, piece.IndexSet) {}
+
+// ObserveEnd implements [scheduler.Observer]. It frees a large model after the last contact.
+func (p *policy) ObserveEnd(*scheduler.Contact, int64) {
+	if len(p.model.Nodes) > maxIdleModelNodes && p.scheduler.CountContacts() == 0 {
+		p.model.Release()
+		p.snapshot, p.valuation = snapshot{}, valuation{model: &p.model}
+	}
 }
 
 func (p *policy) isStation() bool { return p.scheduler.Config().Role == fleet.RoleStation }
