@@ -5,6 +5,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"os/exec"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,9 +23,10 @@ import (
 )
 
 var (
-	stationCount     = flag.Int("stations", 500, "stations in BenchmarkCrowdedBase")
+	stationCount     = flag.Int("stations", 250, "running stations in BenchmarkCrowdedBase, which take about 25 MB each with their relays")
+	absentCount      = flag.Int("absent-stations", 250, "further stations, each with 1,024 pending files, that the base has only heard of")
 	relaysPerStation = flag.Int("relays", 4, "relays of each station")
-	totalFileCount   = flag.Int("files", 25_600, "files of 1 kB that the contacts of one round deliver")
+	filesPerContact  = flag.Int("files", 25, "new files of 1 kB on each relay")
 )
 
 func TestMain(m *testing.M) { clitest.Main(m) }
@@ -111,10 +113,16 @@ func readCPUSeconds(b *testing.B, base *clitest.Node) float64 {
 	return stat.CPUTime()
 }
 
-// BenchmarkCrowdedBase has ever more relays unload the same number of files at once. The base is a process of its own,
-// and has met every relay. Each round is followed by contacts with nothing to move, whose cost does not depend on the files.
+// BenchmarkCrowdedBase has ever more relays unload at once. The base is a process of its own, and has met every relay.
+// Each round has two contacts with nothing to move, of which the first brings the acks of other stations, and then one with files.
 func BenchmarkCrowdedBase(b *testing.B) {
 	processes := clitest.NewFleet(b)
+	processes.Base.Start().Stop()
+	preload := exec.Command("go", "run", "./preload", "fleet", "-fleet", processes.Directory, "-node", processes.Base.Directory,
+		"-stations", fmt.Sprint(*absentCount), "-relays", fmt.Sprint(*relaysPerStation), "-files", "1024")
+	if output, err := preload.CombinedOutput(); err != nil {
+		b.Fatalf("preload: %v: %s", err, output)
+	}
 	base, nodes := processes.Base.Start(), roletest.JoinFleet(b, identitytest.OpenFleet(b, processes.Directory))
 	var stations []*roletest.Node
 	for index := range *stationCount {
@@ -124,7 +132,7 @@ func BenchmarkCrowdedBase(b *testing.B) {
 	for index := range relays {
 		relays[index] = startRelay(b, nodes, fmt.Sprint("relay-", index), stations[index%len(stations)])
 	}
-	sentCount := 0
+	sentCount := getLocalStatus(b, base).DeliveredFiles
 	loadRelays := func(loaded []*crowdRelay, fileCount int) {
 		for _, relay := range loaded {
 			for range fileCount {
@@ -143,7 +151,7 @@ func BenchmarkCrowdedBase(b *testing.B) {
 
 	for _, contactCount := range []int{16, 64, 250, 1000} {
 		group := relays[:min(contactCount, len(relays))]
-		for _, fileCount := range []int{0, 0, *totalFileCount / len(group)} {
+		for _, fileCount := range []int{0, 0, *filesPerContact} {
 			loadRelays(group, fileCount)
 			before, cpuSeconds := getLocalStatus(b, base).Totals, readCPUSeconds(b, base)
 			elapsed := visitBase(b, base, group, sentCount)
