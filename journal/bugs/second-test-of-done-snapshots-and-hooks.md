@@ -22,15 +22,24 @@ Letting SQLite replay each journal would name the pages of each commit and remov
 
 **What remains.** With `locking_mode = EXCLUSIVE` or a log, the counter does not move, so a write within the resolution of the timestamps is missed. That is 2 s on FAT.
 
+## A checkpoint that waits for the station
+
+A logger had a busy timeout of 0.3 s, and a second connection ran `wal_checkpoint(TRUNCATE)` every 0.3 s with one of 30 s. Three copies of 411 MB failed 14 commits, because
+such a checkpoint holds the write lock while it waits for the station's read lock. The station now polls for those locks every millisecond, and releases its own. No commit then failed, and the slowest took 34 ms. All three copies were refused, because that writer updates rows at random.
+
 ## `done`
 
 | Trial | Result |
 | --- | --- |
 | One file from a mount of 300 kB/s; three of them with `disk sync`, and at a restored station | `done` only after 99, 109 and 112 s, with every file |
 | 9,001 files and one that compresses, started after `done` | withdrawn at once, and `done` with all. A relay of 0.4.0 had all too, but counted them only seconds later. |
+| A listing of 30 s | `done` only at its end |
 | A killed `send` | `done` at once |
 | A burst of 3,000 watched files over 30 s with default settings, and a contact 28 s later | **`done` at 21 and 31 s, between the batches.** The first scan had ended the wait for good. Each scan now decides again: `transferring` from 10 s to 41 s. |
 | A file every second with default settings | **`done` after 60 s**, with as much left behind as at the start. The wait now needs the next batch to be twice the size of the newer files: 10 s. |
+| A stopped `send` beside a watch that adds a file every 2 s | **No `done` in 170 s,** because each offer restarted the limit. The station now counts it from the command's last acceptance or the start of the contact: 90 s. |
+| 9,000 files in bundles, and a watched file every 6 or 0.1 s | `done` only with all bytes, and between each two batches. The relay's `pending_files` counted bundles, not files. |
+| A relay of 3 MB and six slow files of 5 MB | `done` when the `send` ended, after 109 s, with nothing on board. With a fast source it showed all six, as release 0.4.0 does. |
 
 A burst whose first file settles more than 10 s after the start of the contact still gets `done` first, as the manual says.
 
@@ -40,6 +49,11 @@ A burst whose first file settles more than 10 s after the start of the contact s
 locking modes, `VACUUM`, `ATTACH`, switches of the mode, a connection for each commit, `wal_checkpoint(TRUNCATE)` on 60 MB, another user, tmpfs and mergerfs. No writer reported a failed commit without a
 busy timeout. One paused writer exited once without a message, which 12 repeats did not reproduce.
 
+Eight watched databases, four under `remove_when`, went through a full quota, `expire`, a restart and four resends while their loggers ran. All 108 files at the base were intact, and together had every row.
+The interval in which a `-wal` from release 0.4.0 lies beside a newer database was not measured, and stays a known issue.
+
+`send` during repeated `cp` over a database gave 42 whole copies and no mixed one, but 15 empty files. `cp` had truncated the file and then paused, so it was not a database at that instant.
+
 ## The hook
 
 - After 32 uploads to a mergerfs pool of three ext4 images, or to one of those disks, copies of the images had every file. The remotes were paths, aliases, a link, a directory that forbids renames, and odd names.
@@ -47,3 +61,8 @@ busy timeout. One paused writer exited once without a message, which 12 repeats 
 - Mappings from before and during a run were judged rightly with four hooks at once.
 - **A hook that ran `touch` or `sqlite3` and then left a stub never archived a file** (5 of 15 ordinary hooks). Without a process ID, its close looks like that of a mapping. Such a run is now repeated with the
   upload copy, which no other program knows. It costs that hook a second upload of each file, and a file that is too large for a copy stays unarchived. Telling the two apart by the order of the reads was rejected, because a mapping can end during the hook's read.
+
+## The changed tests
+
+The watcher's fake station never reported a database, so no Go test reached the emptying of a delivered sidecar after an ordinary acceptance. The old test had, and it is back. Two states of the deleted
+parser's table lacked a successor: an empty journal, and a transaction that has only reached its journal. The history case passed if a signal ended its checker. `empty_wal` and `obsolete_wal` still fail with release 0.4.0.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"sync"
 	"syscall"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	sharedLockBytes    = 510
 	// A checkpoint needs an exclusive lock on this byte of the index to write to the database. A commit needs none.
 	firstReadLockOffset = 123
+	// A FULL, RESTART or TRUNCATE checkpoint holds both of these bytes while it waits for that lock, and so blocks commits.
+	writeLockOffset, checkpointLockOffset = 120, 121
 )
 
 const (
@@ -54,7 +57,8 @@ func (s Source) IsDatabase() (bool, error) {
 }
 
 // HoldCheckpoints keeps checkpoints from changing the main file until release is called, as a long query does. It only
-// makes a copy more likely to succeed, so it does nothing if the database has no index or a checkpoint does not end.
+// makes a copy more likely to succeed, so it does nothing if the database has no index or a checkpoint does not end,
+// and it gives way to a checkpoint that blocks commits.
 func (s Source) HoldCheckpoints(ctx context.Context) (release func()) {
 	index, err := openRegular(s.FS, s.Path+indexSuffix)
 	if err != nil {
@@ -66,7 +70,18 @@ func (s Source) HoldCheckpoints(ctx context.Context) (release func()) {
 		}
 		time.Sleep(lockPollInterval)
 	}
-	return func() { _ = index.Close() }
+	ctx, cancel := context.WithCancel(ctx)
+	var poller sync.WaitGroup
+	poller.Go(func() {
+		defer index.Close() // That releases the lock.
+		for ctx.Err() == nil && (!index.IsRangeWriteLocked(checkpointLockOffset, 1) || !index.IsRangeWriteLocked(writeLockOffset, 1)) {
+			time.Sleep(lockPollInterval)
+		}
+	})
+	return func() {
+		cancel()
+		poller.Wait()
+	}
 }
 
 // Sidecars are the log and the journal of a database at one instant.

@@ -170,3 +170,11 @@ func TestHeldCheckpointsFailNoCommit(t *testing.T) {
 		t.Errorf("the main file had %d, %d and %d bytes, expected it to grow only after the release", initialBytes, heldBytes, releasedBytes)
 	}
 }
+
+func TestHeldCheckpointsGiveWayToOneThatBlocksCommits(t *testing.T) {
+	w := openWriter(t, "PRAGMA journal_mode = wal; PRAGMA busy_timeout = 20000;"+createRows)
+	defer w.source.HoldCheckpoints(t.Context())()
+	if _, _, err := w.WALCheckpoint("main", sqlite3.CHECKPOINT_TRUNCATE); err != nil {
+		t.Errorf("WALCheckpoint = %v after it has blocked commits for its whole timeout, expected nil", err)
+	}
+}
