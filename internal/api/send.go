@@ -38,6 +38,8 @@ type SendOptions struct {
 type SendRequest struct {
 	SendOptions
 	Sources []Source `json:"sources"`
+	// IsBrief leaves out the fields of each [SendEvent.File] that only JSON output shows.
+	IsBrief bool `json:"brief,omitempty"`
 }
 
 // SendEvent reports on Sources[Index]: its acceptance if File is set, its
@@ -81,6 +83,9 @@ func acceptFile(ctx context.Context, node Node, request SendRequest, index int, 
 	})
 	switch {
 	case err == nil:
+		if request.IsBrief {
+			file = File{ID: file.ID, Path: file.Path, SizeBytes: file.SizeBytes, State: file.State, Reason: file.Reason, Duplicate: file.Duplicate}
+		}
 		return emit(SendEvent{Index: index, File: &file})
 	case errors.Is(err, ErrWrongRole) || ctx.Err() != nil:
 		return err

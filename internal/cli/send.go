@@ -103,7 +103,7 @@ func sendSources(ctx context.Context, client *api.Client, options api.SendOption
 	unfinished := semaphore.NewWeighted(sendBatchSize + sendOverlapSize)
 	group, groupContext := errgroup.WithContext(ctx)
 	for first := 0; first < len(list.sources); first += sendBatchSize {
-		request := api.SendRequest{SendOptions: options, Sources: list.sources[first:min(first+sendBatchSize, len(list.sources))]}
+		request := api.SendRequest{SendOptions: options, IsBrief: !report.isJSON, Sources: list.sources[first:min(first+sendBatchSize, len(list.sources))]}
 		if err := unfinished.Acquire(groupContext, int64(len(request.Sources))); err != nil {
 			group.Go(func() error { return context.Cause(groupContext) })
 			break

@@ -88,9 +88,17 @@ func estimateEntropyBits(data []byte) (costBits float64) {
 	for _, value := range data {
 		counts[value]++
 	}
+	var costsByCount [32]float64 // Short data has few distinct counts, and a logarithm costs more than 20 of its bytes.
 	for _, count := range &counts {
-		if count > 0 {
-			costBits += 1 + float64(count)*math.Log2E*math.Log(float64(len(data))/float64(count))
+		switch {
+		case count == 0:
+		case int(count) < len(costsByCount) && costsByCount[count] > 0:
+			costBits += costsByCount[count]
+		default:
+			valueBits := 1 + float64(count)*math.Log2E*math.Log(float64(len(data))/float64(count))
+			if costBits += valueBits; int(count) < len(costsByCount) {
+				costsByCount[count] = valueBits
+			}
 		}
 	}
 	return costBits

@@ -109,7 +109,7 @@ func (s *Station) watchReservations() <-chan struct{} {
 func (s *Station) reserveWholeSize(a *acceptance) (isWhole bool, err error) {
 	s.admissionMutex.Lock()
 	defer s.admissionMutex.Unlock()
-	spareBytes, err := s.measureSpareDisk()
+	spareBytes, err := s.estimateSpareDisk(a)
 	if err != nil {
 		return false, err
 	}

@@ -61,6 +61,21 @@ func (s *Station) measureSpareDisk() (int64, error) {
 	return spareBytes, nil
 }
 
+// estimateSpareDisk is [Station.measureSpareDisk], except that a burst of short inputs shares a result while the disk is far
+// from full. It requires s.admissionMutex.
+func (s *Station) estimateSpareDisk(a *acceptance) (int64, error) {
+	const maxReuseCount, minSpareBytes = 64, 1 << 30
+	spareBytes := s.spareDiskBytes.Load()
+	s.mutex.Lock()
+	isInBurst := s.committingCount > 0
+	s.mutex.Unlock()
+	if s.spareReuseCount++; isInBurst && s.spareReuseCount <= maxReuseCount && spareBytes >= minSpareBytes && a.info.Size() <= maxShortInputBytes {
+		return spareBytes, nil
+	}
+	s.spareReuseCount = 0
+	return s.measureSpareDisk()
+}
+
 // reserveSpace admits sizeBytes for a until release is called. A copy that replaces a lost
 // one is already counted in the quota, and only needs disk space.
 func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), err error) {

@@ -129,6 +129,7 @@ type Station struct {
 	processorSlots    *semaphore.Weighted
 	batchSlots        concurrency.Semaphore
 	admissionMutex    sync.Mutex // makes the choice of a reservation and the reservation one step; taken before mutex
+	spareReuseCount   int        // of spareDiskBytes; guarded by admissionMutex
 	batchMutex        sync.Mutex
 	openBatches       map[batchKey]*batch
 
