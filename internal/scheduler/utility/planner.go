@@ -62,6 +62,7 @@ func (p *planner) Update(f *scheduler.File) {
 	case p.scheduler.GetPriority(f) == manifest.PriorityUrgent:
 		b = batch{class: scheduler.ClassUrgent, reason: reasonUrgent}
 	case p.hasGains && p.unpricedReason != "" && p.unpricedReason != reasonIdleLink:
+		p.isStale = p.isStale || p.contact.IsUplink() // A vehicle may have brought files that are older than the queue.
 		b = batch{class: scheduler.ClassSpare, reason: p.unpricedReason}
 	case p.hasGains && p.isStation() && p.isExposed(f):
 		p.isStale = true
