@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/node"
@@ -112,14 +113,19 @@ func (c *Contact) isWindowOpen() bool {
 // planNext reports whether there is a next transfer, and plans one if necessary.
 func (c *Contact) planNext() bool {
 	if c.sender.next == nil {
+		var needed []*custody.Record
 		c.node.WithState(func(s *node.State) {
 			if transfer, ok := c.plan.PlanTransfer(s.Now()); ok {
+				needed = s.Ledger.ListBeforeOffer(c.peerSummary, transfer.Header.ID.Station)
 				c.turn.unofferedBytes.Add(countOfferedBytes(transfer))
 				c.sender.next = &sentOffer{
 					transfer: transfer, isUrgent: s.Scheduler.IsUrgent(transfer.Header.ID), urgentCount: s.Scheduler.CountUrgentArrivals(),
 				}
 			}
 		})
+		if len(needed) > 0 {
+			c.sendRecords(needed, nil, false)
+		}
 	}
 	return c.sender.next != nil
 }

@@ -217,15 +217,22 @@ func TestRelayGetsTheHintsOfAStationThatItBeginsToServe(t *testing.T) {
 	}
 }
 
-func TestRelayGetsTheClaimsOfPiecesThatItMayBeOffered(t *testing.T) {
+func TestOfferFollowsTheCertificateAndTheClaimsOfItsStation(t *testing.T) {
 	_, stations, relays := buildFleet(t, 2)
+	c, station := beginContact(t, relays[0], relays[1]).exchangeRecords(), stations[0].self.id
 	stations[0].Publish(&Claims{Time: 1})
+	stations[0].DeclareRun(1)
 	runContact(t, stations[0], relays[0])
-	if beginContact(t, relays[0], relays[1]).exchangeRecords(); relays[1].GetClaims(stations[0].self.id) == nil {
-		t.Error("the relay of another station lacks the claims")
+	var kinds []Kind
+	for _, record := range relays[0].ListBeforeOffer(c.peers[0], station) {
+		kinds = append(kinds, record.Body.Kind())
 	}
-	if count := relays[1].hintCounts[stations[0].self.id]; count > 0 {
-		t.Errorf("the relay of another station has %d hints about files, expected none", count)
+	if expected := []Kind{KindCertificate, KindRunOrder, KindProfile, KindClaims}; !slices.Equal(kinds, expected) {
+		t.Errorf("the offer follows records of the kinds %v, expected %v", kinds, expected)
+	}
+	relays[0].Publish(&Health{})
+	if repeated := relays[0].ListBeforeOffer(c.peers[0], station); len(repeated) > 0 {
+		t.Errorf("the next offer repeats %d records", len(repeated))
 	}
 }
 

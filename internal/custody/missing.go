@@ -3,6 +3,8 @@ package custody
 import (
 	"cmp"
 	"slices"
+
+	"courier/internal/fleet"
 )
 
 // ListMissing returns the records that peer lacks and has a use for, and adds them to peer. urgent
@@ -30,6 +32,29 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 		other = append(other, l.listForgottenCatalogue(peer)...)
 	}
 	return l.omitOversized(append(urgent, m.urgent...)), l.omitOversized(other)
+}
+
+// ListBeforeOffer returns what peer lacks of the records that it needs to verify, admit and deliver the pieces of station:
+// that station's certificate, run order, answer to a takeover, and claims. They cannot wait for a comparison, or for the peer to serve the station.
+func (l *Ledger) ListBeforeOffer(peer *Summary, station fleet.NodeID) []*Record {
+	if peer.offered == (offeredStation{station, l.revision}) {
+		return nil
+	}
+	peer.offered = offeredStation{station, l.revision}
+	m := listing{ledger: l, peer: peer}
+	for _, kind := range []Kind{KindCertificate, KindRunOrder, KindClearance, KindVersionList} {
+		m.facts = peer.appendMissingFacts(m.facts, l.listFactsAbout(kind, station))
+	}
+	if x := peer.exchange; x != nil && x.receiverRole == fleet.RoleRelay && x.compared[station]&sectionStationReports == 0 && l.authorByID[station] != nil {
+		m.addFeed(topic{node: station})
+	}
+	return slices.Concat(sortFacts(m.facts), m.urgent, m.other)
+}
+
+// offeredStation has the argument of the latest [Ledger.ListBeforeOffer], and the ledger's revision then.
+type offeredStation struct {
+	station  fleet.NodeID
+	revision uint64
 }
 
 // listing is one call of [Ledger.ListMissing].

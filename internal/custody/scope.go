@@ -136,13 +136,9 @@ func (l *Ledger) listKnownStations(maxCount int) (stations []fleet.NodeID) {
 	return stations
 }
 
-// selectSection returns how much of station the peer is sent at once. A relay that is offered pieces needs
-// their station's claims and facts first, even if it does not serve that station yet.
+// selectSection returns how much of station the peer is sent at once.
 func (l *Ledger) selectSection(station fleet.NodeID, x *exchange) sectionKind {
 	if !x.takesHints(station) {
-		if own := l.self.findFeed(station); x.receiverRole == fleet.RoleRelay && own != nil && len(own.entries) > 0 {
-			return sectionStationFacts | sectionStationReports
-		}
 		return 0
 	}
 	if x.senderRole != fleet.RoleRelay || x.receiverRole == fleet.RoleStation || l.hintCounts[station] > 0 || slices.Contains(l.listOwnStations(), station) {
@@ -257,7 +253,7 @@ func (l *Ledger) indexScope(a *author, key hintKey, removed, added *Record) {
 		}
 	case station == 0 || removed != nil && added != nil:
 	case added != nil:
-		if l.hintCounts[station]++; !l.self.hasRole(fleet.RoleBase) && (l.hintCounts[station] == 1 || a == l.self && len(a.findFeed(station).entries) == 1) {
+		if l.hintCounts[station]++; !l.self.hasRole(fleet.RoleBase) && l.hintCounts[station] == 1 {
 			l.scopeRevision++
 		}
 	default:

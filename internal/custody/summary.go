@@ -29,6 +29,7 @@ type Summary struct {
 	// The cursors in the ledger's change log. postponedCursor also covers what IsBacklogged has postponed.
 	logCursor, postponedCursor uint64
 
+	offered   offeredStation
 	forgotten forgottenHints
 	exchange  *exchange // nil unless the peer speaks protocol version 3
 }

@@ -28,7 +28,11 @@ type transfer struct {
 // fillQueue plans and admits transfers, from the end with the higher rank first, until the link is
 // busy up to untilSeconds.
 func (l *link) fillQueue(untilSeconds float64) {
-	planOffer := func(e *endpoint) { e.nextOffer, e.hasNextOffer = e.contact.PlanTransfer(e.getTime()) }
+	planOffer := func(e *endpoint) {
+		if e.nextOffer, e.hasNextOffer = e.contact.PlanTransfer(e.getTime()); e.hasNextOffer {
+			l.sendRecords(e, e.ledger.ListBeforeOffer(e.peerSummary, e.nextOffer.Header.ID.Station))
+		}
+	}
 	for _, e := range l.listEnds() {
 		if !e.hasNextOffer {
 			planOffer(e)
