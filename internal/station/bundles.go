@@ -41,7 +41,7 @@ func (s *Service) updateBundling(ctx context.Context) (isConnected bool) {
 		isConnected = state.Scheduler.HasContacts()
 	})
 	if !s.hasFirstKey() {
-		conditions.Rejected = s.listRejectedMembers(ctx)
+		conditions.Rejected, conditions.MayLackRevocation = s.listRejectedMembers(ctx), s.mayLackRevocation(isConnected)
 	}
 	s.store.SetBundling(conditions)
 	return isConnected

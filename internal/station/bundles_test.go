@@ -219,40 +219,70 @@ func TestLostStoreReportsItsBundlesUntilTheyArrive(t *testing.T) {
 	})
 }
 
+// revokeFirstKey tells nodes of a cut-off after the second member.
+func (f *backlogFleet) revokeFirstKey(nodes ...*roletest.Node) {
+	lastValid, err := manifest.ParseFileID(f.members[1].ID)
+	revocation := identity.Revocation{Node: lastValid.Station, Generation: 1, LastValidFiles: []manifest.FileID{lastValid}}
+	record := custody.NewFact(fleet.Authority, &custody.Revocation{Node: revocation.Node, Statement: revocation.Encode()}, f.GetFleetKey())
+	for _, n := range nodes {
+		if _, mergeErr := n.GetCore().Node.MergeRecords(record); err != nil || mergeErr != nil {
+			f.Fatal(err, mergeErr)
+		}
+	}
+}
+
+func (f *backlogFleet) approveFiles(files ...api.File) {
+	var request api.ReissueRequest
+	for _, file := range files {
+		request.IDs = append(request.IDs, file.ID)
+	}
+	if _, err := f.station.Service.(*station.Service).ReissueRevoked(f.Context(), request); err != nil {
+		f.Fatal(err)
+	}
+	f.makeRoundTrips(2)
+}
+
 func TestMembersBeyondTheCutOffTravelOnlyAfterAnApproval(t *testing.T) {
 	runBacklogTest(t, func(f *backlogFleet) {
 		f.relay.Visit(f.station)
 		f.ReplaceKey(f.station, false)
-		lastValid, err := manifest.ParseFileID(f.members[1].ID)
-		revocation := identity.Revocation{Node: lastValid.Station, Generation: 1, LastValidFiles: []manifest.FileID{lastValid}}
-		record := custody.NewFact(fleet.Authority, &custody.Revocation{Node: revocation.Node, Statement: revocation.Encode()}, f.GetFleetKey())
-		for _, n := range []*roletest.Node{f.station, f.base} {
-			if _, mergeErr := n.GetCore().Node.MergeRecords(record); err != nil || mergeErr != nil {
-				f.Fatal(err, mergeErr)
-			}
-		}
+		f.revokeFirstKey(f.station, f.base)
 		if warning := f.station.FindWarning("files_revoked"); !strings.Contains(warning, "4 files") {
 			f.Errorf("warning = %q, expected the four members beyond the cut-off", warning)
 		}
-		approve := func(files ...api.File) {
-			var request api.ReissueRequest
-			for _, file := range files {
-				request.IDs = append(request.IDs, file.ID)
-			}
-			if _, err := f.station.Service.(*station.Service).ReissueRevoked(f.Context(), request); err != nil {
-				f.Fatal(err)
-			}
-			f.makeRoundTrips(2)
-		}
-		approve(f.members[2])
+		f.approveFiles(f.members[2])
 		f.station.Restart()
 		f.makeRoundTrips(1)
 		if delivered := f.base.QueryFiles(api.FileQuery{Pattern: "member", State: fleet.FileDelivered}); len(delivered) != 3 {
 			f.Errorf("the base has delivered %+v, expected the two valid members and the approved one", delivered)
 		}
-		approve(f.members[3:]...)
+		f.approveFiles(f.members[3:]...)
 		f.requireMemberStates(f.base, fleet.FileDelivered)
 		f.requireEmptyStores()
+	})
+}
+
+func TestNewKeySignsNoWaitingMemberBeyondTheCutOff(t *testing.T) {
+	runBacklogTest(t, func(f *backlogFleet) {
+		f.ReplaceKey(f.station, false)
+		f.revokeFirstKey(f.relay, f.base)
+		f.station.Send("later", 1000, api.SendOptions{LossTolerance: new(0)})
+		f.station.Restart()
+		f.makeRoundTrips(2)
+		f.requireMemberStates(f.station, fleet.FileDelivered, fleet.FileDelivered, fleet.FileAccepted)
+		if file := f.station.GetFile("later"); file.State != fleet.FileDelivered {
+			f.Errorf("the file of the new key is %s, expected it to be delivered", file.State)
+		}
+		f.approveFiles(f.members[2:]...)
+		f.requireMemberStates(f.base, fleet.FileDelivered)
+	})
+}
+
+func TestWaitingMembersOfAReplacedKeyNeedNoApproval(t *testing.T) {
+	runBacklogTest(t, func(f *backlogFleet) {
+		f.ReplaceKey(f.station, false)
+		f.makeRoundTrips(2)
+		f.requireMemberStates(f.base, fleet.FileDelivered)
 	})
 }
 

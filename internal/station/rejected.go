@@ -55,7 +55,7 @@ func (s *Service) listRejectedPayloads(ctx context.Context) []manifest.FileID {
 	}
 	keyring := s.Node.Keyring
 	r.keyringChanged, r.ids, r.retryUptime = keyring.WatchChanges(), nil, 0
-	r.members = map[manifest.FileID]custody.IDSet{}
+	r.members = map[manifest.FileID]custody.IDSet{{}: s.listMembersBeyondCutOff()}
 	err := s.store.VisitEarlierManifests(ctx, s.isSignedByOwnKey, func(m *manifest.Manifest) {
 		isValid := m.Verify(keyring) == nil
 		if !isValid {

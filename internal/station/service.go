@@ -37,6 +37,7 @@ type Service struct {
 	refusals       refusalTable
 	gaps           gapCache
 	memberDays     memberDays
+	memberKeys     memberKeys
 	overtaken      overtakenExpiries
 	review         deltaReview
 	preparation    preparation
@@ -88,6 +89,7 @@ func Open(options role.Options) (*Service, error) {
 	s.RequireArchival = s.store.RequireArchival
 	s.loadRefusals()
 	s.restoreExpiries()
+	s.loadMemberKeys()
 	s.updateBundling(context.Background())
 	if err := s.createWatchers(); err != nil {
 		return nil, errors.Join(err, s.Node.Close())

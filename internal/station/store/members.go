@@ -35,8 +35,10 @@ type Bundling struct {
 	// IsOnTrial reports that the node may yet return to its previous binary, which may know no bundles.
 	IsOnTrial bool
 	// Rejected has, by bundle, the members that are beyond the cut-off of the revoked key that has signed it. The present
-	// key signs them only after [Station.ApproveMembers].
+	// key signs them only after [Station.ApproveMembers]. The zero ID has the members that a revoked key has only accepted.
 	Rejected map[manifest.FileID]custody.IDSet
+	// MayLackRevocation reports that Rejected may be incomplete, so that no bundle may close.
+	MayLackRevocation bool
 }
 
 func (b *Bundling) isOversize(bundle backlog.Bundle) bool {
@@ -292,7 +294,7 @@ func (s *Station) releaseMembers() error {
 func (s *Station) CloseBundles(ctx context.Context, contact bundling.Contact) error {
 	conditions := s.members.bundling.Load()
 	switch {
-	case conditions == nil:
+	case conditions == nil || conditions.MayLackRevocation:
 		return nil
 	case conditions.IsBaseIncapable:
 		return s.backlog.Unbundle(s.backlog.GetPendingIDs().Subtract(s.backlog.GetHeldIDs()), math.MaxInt)
@@ -310,6 +312,9 @@ func (s *Station) HasWaitingMembers() bool {
 	conditions := s.members.bundling.Load()
 	return conditions != nil && s.backlog.HasClosable(conditions.Policy)
 }
+
+// GetWaitingIDs is [backlog.Backlog.GetWaitingIDs].
+func (s *Station) GetWaitingIDs() custody.IDSet { return s.backlog.GetWaitingIDs() }
 
 // GetMemberIDs returns the pending members.
 func (s *Station) GetMemberIDs() custody.IDSet { return s.backlog.GetPendingIDs() }

@@ -10,7 +10,8 @@ import (
 // A member is held if the fleet rejects it in the last bundle that has it, which a revoked key has signed. An operator may
 // have cut it off on purpose, so the present key must not sign the member without an approval.
 
-// SetRejected sets the members that the fleet rejects, by the ID of their bundle. The map must not change afterwards.
+// SetRejected sets the members that the fleet rejects, by the ID of their bundle. Those under the zero ID are held unless
+// a bundle has them. The map must not change afterwards.
 func (b *Backlog) SetRejected(rejected map[manifest.FileID]custody.IDSet) {
 	b.mutex.Lock()
 	isUnchanged := maps.EqualFunc(rejected, b.rejected, custody.IDSet.Equal)
@@ -18,7 +19,7 @@ func (b *Backlog) SetRejected(rejected map[manifest.FileID]custody.IDSet) {
 	if isUnchanged {
 		return
 	}
-	var held custody.IDSet
+	held := rejected[manifest.FileID{}]
 	for _, closed := range b.listClosed() {
 		held = held.Subtract(closed.Members).Union(rejected[closed.ID])
 	}
