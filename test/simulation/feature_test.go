@@ -13,15 +13,16 @@ type feature string
 
 // The fleet.
 const (
-	featureTwoStations  feature = "two-stations"
-	featureSmallStation feature = "small-station"
-	featureSmallRelay   feature = "small-relay"
-	featureSmallBase    feature = "small-base"
-	featureUplink       feature = "uplink"
-	featureMovingHook   feature = "moving-hook"
-	featureGrowingHook  feature = "growing-hook" // the delivery hook also gets growing files
-	featureNoRoster     feature = "no-roster"    // as in a fleet that release 0.2.0 has enrolled
-	featureSparseFiles  feature = "sparse-files" // the disks can punch holes
+	featureTwoStations    feature = "two-stations"
+	featureSmallStation   feature = "small-station"
+	featureSmallRelay     feature = "small-relay"
+	featureSmallBase      feature = "small-base"
+	featureUplink         feature = "uplink"
+	featureMovingHook     feature = "moving-hook"
+	featureGrowingHook    feature = "growing-hook" // the delivery hook also gets growing files
+	featureConcurrentHook feature = "concurrent-hook"
+	featureNoRoster       feature = "no-roster"    // as in a fleet that release 0.2.0 has enrolled
+	featureSparseFiles    feature = "sparse-files" // the disks can punch holes
 )
 
 // The workload.
@@ -65,7 +66,7 @@ var allFeatures = []feature{
 	featureLinkFault, featureCrash, featureFullDisk, featureBitRot, featureWrongClock, featureBlackout, featureHookFailure,
 	featureRelayLoss, featureStationLoss, featureStationDeath, featureBaseRestore,
 	featureGrowingHook, featureBaseDiskLoss, featureHookRemoval, featureNewRelay, featureNoRoster, featureSparseFiles,
-	featureEdits, featureBundles,
+	featureEdits, featureBundles, featureConcurrentHook,
 }
 
 // drawFeatures returns the features that seed and the flags select.

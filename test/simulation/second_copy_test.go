@@ -152,6 +152,9 @@ func (c resendChecker) RoundTrip(request *http.Request) (*http.Response, error) 
 
 func (t *trial) formatHookSettings() string {
 	document := "delivery_hook = ['upload']\n"
+	if t.hasFeature(featureConcurrentHook) {
+		document += "delivery_hook_concurrency = 4\n"
+	}
 	if t.hasFeature(featureGrowingHook) {
 		document += fmt.Sprintf("growing_upload_interval = %q\n", growingUploadInterval)
 	}
