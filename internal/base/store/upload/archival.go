@@ -12,7 +12,7 @@ import (
 
 // A file is archived once the hook has succeeded for it or for a file with the same content, while the
 // base had that file. A hook may succeed without an upload only if [Notification.IsMissing] is set, because
-// another program can take the file between the base's check and the hook'n.
+// another program can take the file between the base's check and the hook's.
 
 const (
 	ArchivedFileName = "archived"
@@ -55,17 +55,6 @@ func (a *archivalProgress) openSets(n *Notifier, notified custody.IDSet, hadHook
 // shareUploaded must be called while the file that the hook has moved is still pinned.
 func (a *archivalProgress) shareUploaded(notified custody.IDSet) {
 	a.notifier.deliveries.SetUploaded(a.archived.Union(a.uploadedUnconfirmed.Load().Subtract(notified)))
-}
-
-func (a *archivalProgress) saveSets() (err error) {
-	a.reportSets()
-	if !a.archived.Equal(*a.savedArchived.Load()) {
-		err = a.savedArchived.AddIDs(a.archived)
-	}
-	if !a.exempt.Equal(*a.savedExempt.Load()) {
-		err = errors.Join(err, a.savedExempt.AddIDs(a.exempt))
-	}
-	return err
 }
 
 func (a *archivalProgress) reportSets() {

@@ -19,7 +19,11 @@ func (n *Notifier) dispatchRuns(ctx context.Context) {
 	saveBackoff := concurrency.Backoff{Min: minNotificationRetry, Max: MaxNotificationRetry}
 	saveDueAt := time.Now().Add(SaveInterval)
 	save := func() {
-		if err := n.saveProgress(); err != nil {
+		err := n.saveProgress()
+		for err == nil && n.hasUnsavedRemoval { // No run starts before these results are durable.
+			err = n.saveProgress()
+		}
+		if err != nil {
 			n.lastErr, saveDueAt = err, time.Now().Add(saveBackoff.NextDelay())
 			return
 		}

@@ -163,21 +163,32 @@ func (n *Notifier) Start(workers *sync.WaitGroup) error {
 	return nil
 }
 
-func (n *Notifier) saveProgress() error {
+// saveProgress releases mutex meanwhile, so that the runs that end during one save share the next.
+func (n *Notifier) saveProgress() (err error) {
 	if n.isSaved {
 		return nil
 	}
-	n.reported = n.notified
-	if err := n.archival.saveSets(); err != nil { // first, because the hook does not run again for a notified file
-		return err
+	notified, provisional, hadUnsavedRemoval := n.notified, n.provisional, n.hasUnsavedRemoval
+	archived, exempt := n.archival.archived, n.archival.exempt
+	n.reported, n.isSaved, n.hasUnsavedRemoval = notified, true, false
+	n.archival.reportSets()
+	n.withoutLock(func() {
+		// These come first, because the hook does not run again for a notified file.
+		if err = errors.Join(saveIfChanged(&n.archival.savedArchived, archived), saveIfChanged(&n.archival.savedExempt, exempt)); err == nil {
+			err = cmp.Or(n.file.SaveIDs(notified), saveIfChanged(&n.savedProvisional, provisional))
+		}
+	})
+	if err != nil {
+		n.isSaved, n.hasUnsavedRemoval = false, n.hasUnsavedRemoval || hadUnsavedRemoval
 	}
-	err := n.file.SaveIDs(n.notified)
-	if !n.provisional.Equal(*n.savedProvisional.Load()) {
-		err = cmp.Or(err, n.savedProvisional.AddIDs(n.provisional))
-	}
-	n.isSaved = err == nil
-	n.hasUnsavedRemoval = n.hasUnsavedRemoval && !n.isSaved
 	return err
+}
+
+func saveIfChanged(saved *idfile.Set, ids custody.IDSet) error {
+	if ids.Equal(*saved.Load()) {
+		return nil
+	}
+	return saved.AddIDs(ids)
 }
 
 func (n *Notifier) findPending() custody.IDSet {
