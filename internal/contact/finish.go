@@ -3,6 +3,7 @@ package contact
 import (
 	"time"
 
+	"courier/internal/format/piece"
 	"courier/internal/node"
 )
 
@@ -39,6 +40,20 @@ func (c *Contact) finish() {
 		s.NotifyChange()
 	})
 	c.node.RequestFlush()
+}
+
+// returnUnsent requires the node's mutex, and that the streamer has ended.
+func (c *Contact) returnUnsent() {
+	if next := c.sender.next; next != nil {
+		c.plan.ReturnUnsent(next.transfer, piece.IndexSet{})
+	}
+	for _, offer := range c.sender.offers {
+		var sent piece.IndexSet
+		if request := offer.request; request != nil {
+			sent = piece.CollectIndexes(request.ranges[:request.finishedCount.Load()])
+		}
+		c.plan.ReturnUnsent(offer.transfer, sent)
+	}
 }
 
 // waitForCommit commits all that has arrived. At the base that includes the delivery of complete files, which

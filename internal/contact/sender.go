@@ -80,7 +80,7 @@ func (c *Contact) sendOffers() {
 	if !s.isInvited || s.source == nil {
 		return
 	}
-	for c.planNext() && quantizeRank(s.next) >= s.peerRank && c.isWindowOpen() && s.next.transfer.MayStart(c.getTurn()) {
+	for c.planNext() && quantizeRank(s.next) >= s.peerRank && c.isWindowOpen() && c.startNext() {
 		offer := *s.next
 		s.next = nil
 		offer.precedesUrgent = c.planNext() && s.next.isUrgent && s.next.urgentCount == offer.urgentCount

@@ -47,8 +47,10 @@ func (c *Contact) joinTurns() {
 	}
 }
 
+// leaveTurns follows the end of the link, so that the next contact can take over at once.
 func (c *Contact) leaveTurns() {
 	c.node.WithState(func(s *node.State) {
+		c.returnUnsent()
 		c.plan.LeaveTurns()
 		c.node.UpdateTurns(s)
 	})
@@ -64,15 +66,30 @@ func (c *Contact) getFlows() (out, in scheduler.Flow) {
 
 func (c *Contact) getTurn() turns.Turn {
 	turn := turns.Turn{MayStartPrimary: true, MayStartSecondary: true}
-	if member := c.turn.member; member != nil {
+	if c.turn.member != nil {
 		c.node.WithState(func(s *node.State) {
-			if member.IsOutdated() {
-				c.node.UpdateTurns(s)
-			}
-			turn = member.GetTurn()
+			c.refreshTurn(s)
+			turn = c.turn.member.GetTurn()
 		})
 	}
 	return turn
+}
+
+func (c *Contact) refreshTurn(s *node.State) {
+	if c.turn.member != nil && c.turn.member.IsOutdated() {
+		c.node.UpdateTurns(s)
+	}
+}
+
+// startNext gives the sender's next transfer its final form, if it has its turn.
+func (c *Contact) startNext() (mayStart bool) {
+	c.node.WithState(func(s *node.State) {
+		c.refreshTurn(s)
+		if next := c.sender.next; c.plan.MayStart(next.transfer) {
+			next.transfer, mayStart = c.plan.StartTransfer(next.transfer), true
+		}
+	})
+	return mayStart
 }
 
 // publishExpectedBytes follows each change of the receiver's requests.

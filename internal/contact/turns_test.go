@@ -12,6 +12,8 @@ import (
 	"courier/internal/api"
 	"courier/internal/contact"
 	"courier/internal/fleet"
+	"courier/internal/format/piece"
+	"courier/internal/node"
 	"courier/internal/role/roletest"
 )
 
@@ -147,6 +149,33 @@ func TestBaseFinishesOneRelayAfterAnother(t *testing.T) {
 		leastDuration := relayCount * fileBytes / bytesPerSecond * time.Second
 		if len(pairs) > 0 || waits[relayCount-1] > leastDuration*11/10 || waits[relayCount/2-1] > waits[relayCount-1]*7/10 {
 			t.Errorf("the relays waited %v, expected the last within 1.1 times %s and the median within 70%% of that", waits, leastDuration)
+		}
+	})
+}
+
+func TestOverlappingShortContactsCarryALargeFileAsDataPieces(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, medium := roletest.NewFleet(t), &radio{bytesPerSecond: 4 * megabyte}
+		station := f.StartNode("station", fleet.RoleStation, 100*megabyte)
+		station.Send("large", 32*megabyte, api.SendOptions{})
+		var pairs []*contactPair
+		for index := 0; station.Monitor.GetStatus().ExposedBytes > 0 && index < 40; index++ {
+			pairs = append(pairs, connectByRadio(t, station, f.StartNode(fmt.Sprint("relay", index), fleet.RoleRelay, 100*megabyte), medium))
+			if time.Sleep(1500 * time.Millisecond); index >= 2 {
+				pairs[index-2].cutLink()
+			}
+		}
+		var held piece.IndexSet
+		station.GetCore().Node.WithState(func(s *node.State) {
+			for file := range s.Scheduler.Files() {
+				for _, holder := range s.Scheduler.ListPublishedHolders(file.ID) {
+					held = held.Union(holder.Indexes)
+				}
+			}
+		})
+		if dataCount := held.Intersect(piece.NewIndexRange(0, 16)).Len(); dataCount < 12 || len(pairs) > 10 {
+			t.Errorf("%d contacts of 4.5 s have left the relays with the pieces %v, expected at most 10 contacts and mostly data pieces", len(pairs), held)
 		}
 	})
 }

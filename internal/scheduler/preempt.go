@@ -1,8 +1,8 @@
 package scheduler
 
 import (
-	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 // IsUrgent reports whether a file of the inventory is urgent or expedited.
@@ -16,14 +16,12 @@ func (s *Scheduler) CountUrgentArrivals() int { return s.urgentArrivalCount + s.
 
 // WithdrawTransfer reverses [Contact.PlanTransfer] for a transfer that was not offered.
 func (c *Contact) WithdrawTransfer(transfer Transfer) {
+	c.ReturnUnsent(transfer, piece.IndexSet{})
 	c.removeOffer(transfer.Header)
 	if transfer.peerStateCount == c.peerStateCount {
 		c.setPeerFreeBytes(c.space.freeBytes + transfer.estimateBytes(transfer.Count))
 	}
 	if f := c.scheduler.inventory.find(transfer.Header.ID); f != nil {
-		if c.peer.Role == fleet.RoleRelay {
-			f.issued = f.issued.Subtract(transfer.Indexes)
-		}
 		c.reconsiderFile(f)
 	}
 }

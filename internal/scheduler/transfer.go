@@ -28,6 +28,9 @@ type Transfer struct {
 
 	// peerStateCount identifies the PeerState under which the transfer was planned.
 	peerStateCount int
+	// candidates are the indexes among which Indexes were selected.
+	candidates piece.IndexSet
+	isStarted  bool
 }
 
 // PlanTransfer returns the best next offer and reserves it until [Contact.FinishTransfer] or
@@ -79,7 +82,10 @@ func (c *Contact) takeProposal() (Transfer, bool) {
 		if count <= 0 {
 			continue
 		}
-		transfer := Transfer{f.Header, demand.Indexes, count, proposal.Class, proposal.Reason, proposal.Rank, false, c.peerStateCount}
+		transfer := Transfer{
+			Header: f.Header, Indexes: demand.Indexes, Count: count, Class: proposal.Class, Reason: proposal.Reason, Rank: proposal.Rank,
+			peerStateCount: c.peerStateCount, candidates: demand.Indexes,
+		}
 		c.classifyTransfer(&transfer, f)
 		if c.peer.Role == fleet.RoleRelay { // the base selects indexes itself
 			transfer.Indexes = c.selectIndexes(f, demand.Indexes, count)

@@ -70,7 +70,7 @@ func (c *Contact) describeDemand(out, in Flow) turns.Demand {
 	primaryBytes := out.StartedBytes + out.WaitingBytes - secondaryBytes
 	return turns.Demand{
 		PrimaryBytes: primaryBytes, SecondaryBytes: secondaryBytes, StartedBytes: min(primaryBytes, out.StartedBytes),
-		Order: -float64(c.ownRank), MovedBytes: out.MovedBytes,
+		StartedSecondaryBytes: max(out.StartedBytes-primaryBytes, 0), Order: -float64(c.ownRank), MovedBytes: out.MovedBytes,
 	}
 }
 
@@ -120,7 +120,26 @@ func (s *Scheduler) ListOfferedIndexes(f *File) (offers []piece.IndexSet) {
 	return offers
 }
 
-// MayStart reports whether a turn permits the offer of t. An urgent transfer needs no turn.
-func (t Transfer) MayStart(turn turns.Turn) bool {
-	return t.Class == ClassUrgent || turn.MayStartSecondary || t.IsPrimary && turn.MayStartPrimary
+// promoteTransfer makes the largest other transfer of f primary, because c will not finish its first copy.
+func (c *Contact) promoteTransfer(f *File) {
+	var heir *Contact
+	for _, other := range c.scheduler.contacts {
+		if count := other.offered[f.ID].Count; other != c && other.turn.member != nil && count > 0 && (heir == nil || count > heir.offered[f.ID].Count) {
+			heir = other
+		}
+	}
+	if heir != nil {
+		transfer := heir.offered[f.ID]
+		transfer.IsPrimary, heir.turn.secondaryBytes = true, 0
+		heir.offered[f.ID] = transfer
+	}
+}
+
+// MayStart reports whether the contact's turn permits the offer of a planned transfer. An urgent one needs no turn.
+func (c *Contact) MayStart(planned Transfer) bool {
+	if c.turn.member == nil || planned.Class == ClassUrgent {
+		return true
+	}
+	turn := c.turn.member.GetTurn()
+	return turn.MayStartSecondary || turn.MayStartPrimary && c.offered[planned.Header.ID].IsPrimary
 }

@@ -8,6 +8,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/evaluation/scenario"
 	"courier/internal/fleet"
+	"courier/internal/format/piece"
 	"courier/internal/scheduler"
 	"courier/internal/scheduler/turns"
 )
@@ -233,11 +234,15 @@ func (l *link) cut() {
 		l.queue[0].keepPrefix()
 	}
 	for _, t := range slices.Concat(unconfirmed, l.queue) {
+		t.sender.contact.ReturnUnsent(t.offer, t.admitted.Subtract(t.whole).Subtract(piece.CollectIndexes(t.resumed)))
 		t.releaseDevices()
 		t.unregister()
 	}
 	for _, e := range l.listEnds() {
 		e.commit()
+		if e.hasNextOffer {
+			e.contact.ReturnUnsent(e.nextOffer, piece.IndexSet{})
+		}
 		e.contact.LeaveTurns()
 		e.contact.End(e.getTime(), l.linkBytes)
 		e.links = slices.DeleteFunc(e.links, func(other *link) bool { return other == l })

@@ -135,17 +135,12 @@ func (n *node) assignTurns() {
 
 // hasTurn reports whether both ends permit the next offer of sender.
 func hasTurn(sender *endpoint) bool {
-	for _, e := range [...]*endpoint{sender, sender.peer} {
-		if e.member == nil || e != sender && e.role != fleet.RoleBase {
-			continue
-		}
-		if e.member.IsOutdated() {
+	receiver := sender.peer
+	for _, e := range [...]*endpoint{sender, receiver} {
+		if e.member != nil && e.member.IsOutdated() {
 			e.assignTurns()
 		}
-		offer := sender.nextOffer
-		if offer.IsPrimary = offer.IsPrimary || e != sender; !offer.MayStart(e.member.GetTurn()) {
-			return false
-		}
 	}
-	return true
+	isHeld := receiver.role == fleet.RoleBase && receiver.member != nil && !receiver.member.GetTurn().MayStartPrimary
+	return sender.contact.MayStart(sender.nextOffer) && (!isHeld || sender.nextOffer.Class == scheduler.ClassUrgent)
 }

@@ -43,7 +43,7 @@ func (l *link) fillQueue(untilSeconds float64) {
 		if !sender.hasNextOffer || !hasTurn(sender) {
 			return
 		}
-		l.queueTransfer(sender, sender.nextOffer)
+		l.queueTransfer(sender, sender.contact.StartTransfer(sender.nextOffer))
 		planOffer(sender)
 	}
 }

@@ -24,6 +24,8 @@ type Demand struct {
 	PrimaryBytes, SecondaryBytes int64
 	// StartedBytes is the part of PrimaryBytes that moves without a further turn.
 	StartedBytes int64
+	// StartedSecondaryBytes is the same for SecondaryBytes, until [Turn.MustAbort].
+	StartedSecondaryBytes int64
 	// Order sorts the contacts within each of those classes. The lowest goes first.
 	Order float64
 	// IsExempt makes the contact occupy its slot without ever waiting.
@@ -92,7 +94,7 @@ func (m *Member) getAdmission() admission {
 }
 
 func (m *Member) isWaiting() bool {
-	return m.getAdmission() == admissionNone && m.demand.StartedBytes == 0
+	return m.getAdmission() == admissionNone && m.demand.StartedBytes+m.demand.StartedSecondaryBytes == 0
 }
 
 func (m *Member) hasDemand() bool { return m.demand.PrimaryBytes+m.demand.SecondaryBytes > 0 }
@@ -255,6 +257,7 @@ func fillSlots(candidates []*Member, level admission, slotCount float64, mustYie
 		runningSlots += countSlots(m.demand.StartedBytes)
 	}
 	var reservedSlots float64
+	hasPrimary := slices.ContainsFunc(candidates, func(m *Member) bool { return m.demand.PrimaryBytes > 0 })
 	for _, m := range candidates {
 		startedSlots := countSlots(m.demand.StartedBytes)
 		addedSlots := countSlots(m.demand.PrimaryBytes) - startedSlots
@@ -265,11 +268,26 @@ func fillSlots(candidates []*Member, level admission, slotCount float64, mustYie
 			reservedSlots += addedSlots
 		}
 	}
+	// A secondary transfer without a turn is aborted only beside a primary one. Otherwise it occupies its slot too.
+	countOwnSlots := func(m *Member) float64 { // A contact needs only one slot for both classes.
+		if hasPrimary {
+			return countSlots(m.demand.PrimaryBytes)
+		}
+		return countSlots(m.demand.StartedSecondaryBytes)
+	}
 	for _, m := range candidates {
-		ownSlots := countSlots(m.demand.PrimaryBytes) // A contact needs only one slot for both classes.
+		if !hasPrimary {
+			runningSlots += countOwnSlots(m)
+		}
+	}
+	for _, m := range candidates {
+		ownSlots := countOwnSlots(m)
+		addedSlots := countSlots(m.demand.PrimaryBytes+m.demand.SecondaryBytes) - ownSlots
 		if m.primary != admissionNone && (m.demand.IsExempt || !mustYield && runningSlots+reservedSlots-ownSlots < slotCount) {
 			m.secondary = level
-			runningSlots += countSlots(m.demand.PrimaryBytes+m.demand.SecondaryBytes) - ownSlots
+			runningSlots += addedSlots
+		} else {
+			reservedSlots += addedSlots
 		}
 	}
 	return runningSlots

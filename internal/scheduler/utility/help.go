@@ -8,11 +8,11 @@ import (
 )
 
 // A contact that has no first copy left helps the others with theirs. It sends their last pieces, which are data
-// pieces and cost the station no coding. journal/turns.md has the effect of these values.
-const (
-	// A first copy gets help while minHelpBytes of it are unsent, and from minPricedHelpBytes also in place of a transfer with a gain.
-	minHelpBytes, minPricedHelpBytes = 4 << 20, 512 << 20
-)
+// pieces and cost the station no coding.
+// Help never displaces a transfer with a gain, which cost 1.3% of byte_p99; see journal/turns.md.
+
+// minHelpBytes of a first copy must be unsent for it to get help.
+const minHelpBytes = 4 << 20
 
 // helpState is the part of a planner that helps other contacts.
 type helpState struct {
@@ -40,11 +40,10 @@ func (p *planner) Next() (scheduler.Proposal, bool) {
 		}
 		return proposal, true
 	}
-	minBytes := int64(minHelpBytes)
 	if ok && proposal.Class != scheduler.ClassSpare && p.unpricedReason == "" {
-		minBytes = minPricedHelpBytes
+		return proposal, true
 	}
-	if help, canHelp := p.proposeHelp(minBytes); canHelp {
+	if help, canHelp := p.proposeHelp(); canHelp {
 		help.Rank, p.help.postponed = max(proposal.Rank, idleRank), proposal
 		return help, true
 	}
@@ -55,12 +54,13 @@ func isLarge(proposal scheduler.Proposal) bool {
 	return int64(proposal.Count)*proposal.File.PieceBytes() > minHelpBytes
 }
 
-// proposeHelp returns this contact's share of the first copy that has the most unsent bytes, if those are minBytes or more.
-func (p *planner) proposeHelp(minBytes int64) (scheduler.Proposal, bool) {
+// proposeHelp returns this contact's share of the first copy that has the most unsent bytes.
+func (p *planner) proposeHelp() (scheduler.Proposal, bool) {
 	help, contactCount := scheduler.Proposal{Class: scheduler.ClassSpare, Reason: reasonHelp}, p.scheduler.CountContacts()
 	if contactCount < 2 {
 		return help, false
 	}
+	minBytes := int64(minHelpBytes)
 	for _, f := range p.largeFirstCopies {
 		previousCount, hasHelped := p.help.peerCounts[f]
 		if p.contact.GetDemand(f).Count == 0 || hasHelped && previousCount >= p.contact.GetPeerIndexes(f).Len() {

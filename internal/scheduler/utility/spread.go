@@ -57,6 +57,9 @@ func (p *planner) limitToShare(proposal *scheduler.Proposal, b *batch) {
 		partial, missingCount := p.collectPartialHoldings(f)
 		proposal.Count = min(proposal.Count, partial.countComplement(missingCount))
 		proposal.Indexes = f.Indexes.Subtract(partial.indexes)
+		if p.isStation() { // A waiting contact may never send the data pieces that it has planned.
+			proposal.Indexes = proposal.Indexes.Union(p.scheduler.SelectUnheld(f, piece.NewIndexRange(0, int(f.K))))
+		}
 	case (b.reason == reasonCloser || b.reason == reasonBackup) && !p.isStation() && !p.isLivePath:
 		p.avoidDuplicates(proposal, b)
 	}
