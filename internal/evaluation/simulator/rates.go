@@ -54,7 +54,8 @@ func (e *endpoint) computeByteCost(isSender bool, indexes piece.IndexSet, k uint
 	return cost
 }
 
-// reserveDevices sets the slowdown of a transfer for which the link alone would need linkSeconds.
+// reserveDevices slows a transfer, for which the link alone would need linkSeconds, to its slowest device. It also
+// delays the link until the transfer can end in each device's order.
 func (t *transfer) reserveDevices(linkSeconds float64) {
 	l := t.link
 	if linkSeconds == 0 || !t.sender.hasSharedDevice() && !t.sender.peer.hasSharedDevice() {
@@ -65,11 +66,11 @@ func (t *transfer) reserveDevices(linkSeconds float64) {
 		for device, cost := range e.computeByteCost(e == t.sender, t.admitted, t.file.header.K) {
 			if cost > 0 {
 				e.busyUntil[device] = max(e.busyUntil[device], l.sim.nowSeconds) + cost*linkSeconds*l.BytesPerSecond()
-				endSeconds = max(endSeconds, e.busyUntil[device])
+				endSeconds, t.slowdown = max(endSeconds, e.busyUntil[device]), max(t.slowdown, cost*l.BytesPerSecond())
 			}
 		}
 	}
-	t.slowdown = (endSeconds - l.busyUntilSeconds) / linkSeconds
+	l.busyUntilSeconds = max(l.busyUntilSeconds, endSeconds-t.slowdown*linkSeconds)
 }
 
 // releaseDevices returns the time of the pieces that a cut has prevented.

@@ -88,8 +88,8 @@ func (l *link) queueTransfer(sender *endpoint, offer scheduler.Transfer) {
 	controlBytes := int64(offerBytes + len(f.Path))
 	l.countBytes(controlBytes, 0)
 	l.busyUntilSeconds = max(l.busyUntilSeconds, l.sim.nowSeconds) + float64(controlBytes)/l.BytesPerSecond()
-	t.startSeconds = l.busyUntilSeconds - l.overtakenSeconds
 	t.reserveDevices(t.getRemainingSeconds())
+	t.startSeconds = l.busyUntilSeconds - l.overtakenSeconds
 	l.busyUntilSeconds += t.getRemainingSeconds()
 	l.queue, f.transfers = append(l.queue, t), append(f.transfers, t)
 }
