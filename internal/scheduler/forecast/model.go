@@ -92,6 +92,10 @@ type Model struct {
 	nextStretch float32
 	stretchedAt fleet.Time
 
+	// isPartial is set if Nodes has only the neighbourhood of the contact with peer.
+	isPartial bool
+	peer      fleet.NodeID
+
 	now        fleet.Time
 	indexes    map[fleet.NodeID]int32
 	events     []event
@@ -106,8 +110,11 @@ type Model struct {
 // Fit replaces the model with what s knows at now. The model includes peer even if it has no profile yet.
 func (m *Model) Fit(s *scheduler.Scheduler, now fleet.Time, peer scheduler.Peer) {
 	m.now, m.Nodes, m.indexes = now, m.Nodes[:0], make(map[fleet.NodeID]int32, len(m.Nodes))
-	for id, profile := range s.Ledger().Profiles() {
-		m.addNode(s, id, profile)
+	var ids []fleet.NodeID
+	ids, m.isPartial = listModelledNodes(s.Ledger(), s.Config().Self, peer.ID, s.BaseID())
+	m.peer = peer.ID
+	for _, id := range ids {
+		m.addNode(s, id, s.Ledger().GetProfile(id))
 	}
 	for _, required := range []scheduler.Peer{peer, {ID: s.BaseID(), Role: fleet.RoleBase}} {
 		if _, isKnown := m.indexes[required.ID]; !isKnown {

@@ -31,7 +31,7 @@ func (p *planner) makePlan() {
 	p.plannedAt, p.isStale = c.Now(), false
 	p.directiveCount, p.peerFreeBytes = p.scheduler.DirectiveCount(), c.PeerUsage().FreeBytes()
 	p.isLivePath = c.IsLivePath()
-	if p.hasGains = p.hasDemand(); !p.hasGains {
+	if p.hasGains = !p.isUplinkSooner() && p.hasDemand(); !p.hasGains {
 		return
 	}
 	p.fitModel(c)

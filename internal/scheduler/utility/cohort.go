@@ -138,7 +138,7 @@ type cohortBuilder struct {
 func (s *snapshot) groupFiles(c *scheduler.Contact, model *forecast.Model, maxBytes float32) {
 	s.cohorts, s.members = s.cohorts[:0], s.members[:0]
 	builder := cohortBuilder{snapshot: s, contact: c, model: model, maxBytes: maxBytes}
-	for _, chunk := range listChunks(c.Scheduler()) {
+	for _, chunk := range listChunks(c.Scheduler(), !c.Scheduler().IsGateway()) {
 		if chunk.files != nil || len(s.cohorts) < maxSnapshotCohorts {
 			builder.addChunk(chunk)
 		}
@@ -195,17 +195,20 @@ func (s *snapshot) replaceFutureAges() {
 	}
 }
 
-// listChunks returns the chunks of the inventory and of the ledger, in ascending order.
-func listChunks(s *scheduler.Scheduler) []chunkView {
+// listChunks returns the chunks of the inventory in ascending order, and those of the ledger if includesOthers. A gateway
+// omits them, because it hears of a large part of the fleet.
+func listChunks(s *scheduler.Scheduler, includesOthers bool) []chunkView {
 	var chunks []chunkView
 	positions := map[custody.Chunk]int{}
 	for id, files := range s.Chunks() {
 		positions[id] = len(chunks)
 		chunks = append(chunks, chunkView{id: id, files: files})
 	}
-	for id := range s.Ledger().HeldChunks() {
-		if _, isListed := positions[id]; !isListed {
-			chunks = append(chunks, chunkView{id: id})
+	if includesOthers {
+		for id := range s.Ledger().HeldChunks() {
+			if _, isListed := positions[id]; !isListed {
+				chunks = append(chunks, chunkView{id: id})
+			}
 		}
 	}
 	for peer, transfer := range s.Offers() {

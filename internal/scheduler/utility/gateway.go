@@ -1,6 +1,7 @@
 package utility
 
 import (
+	"courier/internal/fleet"
 	"courier/internal/scheduler"
 	"courier/internal/scheduler/forecast"
 )
@@ -13,6 +14,8 @@ const (
 	foreignShare = 0.5
 	// uplinkPlanHours is the link time for which a gateway plans.
 	uplinkPlanHours = 1
+	// shortQueueSeconds is the queue of an uplink that no vehicle can overtake.
+	shortQueueSeconds = 2 * secondsPerHour
 )
 
 // computeUplinkArrival returns the probability that a link which can carry capacityBytes reaches the byte behind queuedBytes.
@@ -47,6 +50,18 @@ func (p *planner) getOwnUplink() *forecast.Uplink {
 		return nil
 	}
 	return p.model.Nodes[p.valuation.self].Uplink
+}
+
+// isUplinkSooner reports whether this node is a gateway that will have delivered all its files before the peer could. It
+// then offers the peer nothing, and needs no forecast.
+func (p *planner) isUplinkSooner() bool {
+	s := p.scheduler
+	if !s.IsGateway() || p.contact.Peer().Role == fleet.RoleBase {
+		return false
+	}
+	uplink := s.Ledger().GetUplink(s.Config().Self)
+	// A link without a rate has never been busy for long.
+	return uplink != nil && uplink.IsUp && (uplink.BytesPerSecond == 0 || uplink.BytesPerSecond > s.FileBytes()/shortQueueSeconds)
 }
 
 // isUplinkFull reports whether the contact is an uplink on which only urgent files may be offered.

@@ -78,8 +78,8 @@ func (p *policy) isStation() bool { return p.scheduler.Config().Role == fleet.Ro
 
 // fitModel begins a plan for the contact c.
 func (p *policy) fitModel(c *scheduler.Contact) {
-	peer, isKnown := p.model.FindNode(c.Peer().ID)
-	if !isKnown || isOlderThan(p.model.Nodes[peer].ReportTime, c.Now(), fleet.Time(forecastHours*secondsPerHour)) || p.modelDirectiveCount != p.scheduler.DirectiveCount() {
+	peer, _ := p.model.FindNode(c.Peer().ID)
+	if !p.model.IsValidFor(c.Peer().ID) || isOlderThan(p.model.Nodes[peer].ReportTime, c.Now(), fleet.Time(forecastHours*secondsPerHour)) || p.modelDirectiveCount != p.scheduler.DirectiveCount() {
 		p.model.Fit(p.scheduler, c.Now(), c.Peer())
 		p.hasReach, p.modelDirectiveCount = false, p.scheduler.DirectiveCount()
 	}
