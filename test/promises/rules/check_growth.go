@@ -140,7 +140,7 @@ func (c *checker) checkRows(e ListingEvent) {
 		// A station that has lost its store cannot name the members.
 		isLostBundle := line.State == StateSourceLost && hasSequenceFrom(line.ID, firstBundleSequence)
 		// A relay knows an improved version or a bundle only by the ID of its payload.
-		isCarried := e.Role == RoleRelay && hasSequenceFrom(line.ID, firstImprovementSequence)
+		isCarried := (e.Role == RoleRelay || e.Role == RoleDisk) && hasSequenceFrom(line.ID, firstImprovementSequence)
 		c.checkRule(ruleRows, !isListed[line.ID] && (!isPartID(line.ID) || isAbandoned || isLostBundle || isCarried), "%s lists a part, or an ID twice: %+v", e.Node, line)
 		isListed[line.ID] = true
 		if file := c.files[line.GetKey()]; file != nil && line.isPending() {
