@@ -29,14 +29,15 @@ Over a day of contacts it was 0.3 to 0.4% above the link's. With crashes of both
 
 | budget | link | carried | of the budget |
 | --- | --- | --- | --- |
-| 200 kB | 19.2 kbit/s, 0.6 s, outages of 6 s | 185,389 | 92.7% |
-| 500 kB | 256 kbit/s, 0.1 s | 477,700 | 95.5% |
-| 5 MB | 8 Mbit/s, 0.02 s | 4,701,235 | 94.0% |
+| 200 kB | 19.2 kbit/s, 0.6 s, outages of 6 s | 185,389 and 185,482 | 92.7% |
+| 500 kB | 256 kbit/s, 0.1 s | 469,628 and 477,700 | 93.9 to 95.5% |
+| 5 MB | 8 Mbit/s, 0.02 s | 4,690,018 and 4,701,235 | 93.8 to 94.0% |
 
 ## Shares
 
 Thresholds on the total alone do not work: once files use 80% every day, "hints while under 25%" sends no catalogue again. Hints therefore have a
-counter of their own. The first half of the reserve is not paced, so that an ack right after a large file is prompt.
+counter of their own. The first half of the reserve is not paced, so that an ack right after a large file is prompt. Files that are not urgent
+leave half a reserve more, because a backlog would otherwise spend each day's budget before the day's event.
 
 | a day of 24 contacts, 60 relays and 10,000 files | bytes |
 | --- | --- |
@@ -58,4 +59,3 @@ from relays while the link is open. It has a planner of its own, because the def
 - The budget is counted by the contact's socket. DNS and failed dials are estimated, and handshakes that a peer abandons are not counted.
 - A dialing peer of release 0.4.0 cannot be told to wait, and costs a handshake each second once the station hangs up.
 - A lasting link whose files have used up their share still outranks a stricter link that has budget left.
-- Records are not compressed, and wait in the queue in their encoded form.

@@ -34,17 +34,29 @@ func (s *sender) preemptIfDue(now time.Time) {
 	}
 }
 
-// preemptIfSlow does so at once for the urgent offer that was just answered, if the payload ahead of it
-// exceeds two flight windows, which take at least maxUrgentWait.
-func (s *sender) preemptIfSlow(flightBytes int64) {
+// preemptIfSlow does so at once for the urgent offer at index, if the payload ahead of it exceeds two flight
+// windows, which take at least maxUrgentWait.
+func (s *sender) preemptIfSlow(index int, window *flightWindow) {
+	if window == nil || !s.offers[index].isUrgent {
+		return
+	}
 	var aheadBytes int64
-	for _, offer := range s.offers[:s.answeredCount-1] {
+	for _, offer := range s.offers[:index] {
 		if request := offer.request; request != nil {
 			aheadBytes += countRangeBytes(request.header, request.ranges[request.finishedCount.Load():])
 		}
 	}
-	if aheadBytes > 2*flightBytes {
-		s.preemptBefore(s.answeredCount - 1)
+	if aheadBytes > 2*window.getSizeBytes() {
+		s.preemptBefore(index)
+	}
+}
+
+// preemptForArrival does so for the newest offer without waiting for its answer, so that the link is empty by then.
+// It acts once for each new urgent file, because a declined offer is repeated after every abort.
+func (s *sender) preemptForArrival(window *flightWindow) {
+	if index := len(s.offers) - 1; s.offers[index].isUrgent && s.offers[index].urgentCount != s.preemptedUrgentCount {
+		s.preemptedUrgentCount = s.offers[index].urgentCount
+		s.preemptIfSlow(index, window)
 	}
 }
 

@@ -34,7 +34,9 @@ type sender struct {
 	answeredCount int
 	// totalAnsweredCount includes the confirmed offers.
 	totalAnsweredCount int64
-	unloaded           unloadedMessage
+	// preemptedUrgentCount is the urgentCount of the latest offer that has preempted before its answer.
+	preemptedUrgentCount int
+	unloaded             unloadedMessage
 
 	announcedRank, peerRank rankMessage
 }
@@ -153,6 +155,7 @@ func (c *Contact) queueOffer(offer sentOffer, fileManifest *manifest.Manifest) {
 	c.sender.offers = append(c.sender.offers, offer)
 	c.streamer.unsentBytes.Add(countOfferedBytes(transfer))
 	c.sendMessage(offerMessage{fileManifest, transfer.Indexes, transfer.Count})
+	c.sender.preemptForArrival(c.outbound.window)
 }
 
 func (c *Contact) handleCapacity(capacity capacityMessage) {
@@ -187,9 +190,7 @@ func (c *Contact) handleRequest(ranges requestMessage) error {
 	if !transfer.IsPrimary && !transfer.Header.ID.IsPush() && c.getTurn().MustAbort {
 		offer.request.isPreempted.Store(true)
 	}
-	if offer.isUrgent && c.outbound.window != nil {
-		s.preemptIfSlow(c.outbound.window.getSizeBytes())
-	}
+	s.preemptIfSlow(s.answeredCount-1, c.outbound.window)
 	select {
 	case c.streamer.requests <- offer.request:
 		return nil
