@@ -75,9 +75,9 @@ type prober struct {
 	hasStopped          bool
 	baselineActiveCount int
 
-	isSampling  bool
-	sampleStart time.Duration
-	sample      movedBytes
+	isSampling, isSettling bool
+	sampleStart            time.Duration
+	sample                 movedBytes
 
 	// A failed raise costs only order, but a failed lowering idles links, so that is rarer.
 	raises, lowerings, peerTrials schedule
@@ -123,8 +123,10 @@ func (p *prober) advance(now time.Duration, moved movedBytes, l load) trialOutco
 		}
 		p.startSample(now + settleDuration)
 		return trialPending
-	case p.sample == movedBytes{} && now < p.sampleStart+UpdateInterval/2:
-		p.sampleStart = max(p.sampleStart, now)
+	case now < p.sampleStart:
+		return trialPending
+	case p.isSettling: // The bytes of this update have moved before the sample.
+		p.sampleStart, p.isSettling = now, false
 		return trialPending
 	}
 	p.sample.total += moved.total
@@ -134,7 +136,7 @@ func (p *prober) advance(now time.Duration, moved movedBytes, l load) trialOutco
 		return trialPending
 	}
 	r := rates{float64(p.sample.total) / elapsed.Seconds(), float64(p.sample.onTrial) / elapsed.Seconds()}
-	p.startSample(now)
+	p.sampleStart, p.sample = now, movedBytes{}
 	p.trialSampleCount++
 	switch {
 	case !p.isOnTrial():
@@ -150,7 +152,7 @@ func (p *prober) advance(now time.Duration, moved movedBytes, l load) trialOutco
 }
 
 func (p *prober) startSample(start time.Duration) {
-	p.isSampling, p.sampleStart, p.sample = true, start, movedBytes{}
+	p.isSampling, p.isSettling, p.sampleStart, p.sample = true, true, start, movedBytes{}
 }
 
 func (p *prober) startTrial(sampleStart time.Duration, trial setting, baselineRate float64) {
@@ -168,7 +170,7 @@ func (p *prober) startDueTrial(now time.Duration, rate float64, l load) {
 	hasStalled := rate <= stallShare*p.saturatedRate
 	hasDrained := l.runningSlots < float64(trial.slotCount)+1 // The contacts of a failed raise finish their transfers.
 	// Without a waiting contact nothing shows that the links are shared, so the peers need not wait for their first trial.
-	isPeerTrialDue := now >= p.peerTrials.dueAt || !p.hasTriedPeers && l.waitingCount == 0 || hasStalled && !p.accepted.arePeersYielding
+	isPeerTrialDue := now >= p.peerTrials.dueAt || !p.hasTriedPeers && l.waitingCount == 0 || hasStalled && p.saturatedRate > 0 && !p.accepted.arePeersYielding
 	switch {
 	case l.waitingCount > 0 && (now >= p.raises.dueAt && hasDrained || hasStalled):
 		trial.trialSlotCount = trial.slotCount

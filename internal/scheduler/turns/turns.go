@@ -56,6 +56,7 @@ const (
 
 // Member is one contact of an [Arbiter].
 type Member struct {
+	arbiter   *Arbiter
 	getDemand func() Demand
 	onChange  func()
 
@@ -75,9 +76,13 @@ func (m *Member) GetTurn() Turn { return m.turn }
 // SetYield reports the [Turn.PeerMustYield] of the contact's peer. The next [Arbiter.Update] applies it.
 func (m *Member) SetYield(mustYield bool) { m.mustYield = mustYield }
 
-// IsOutdated reports whether the contact's demand has grown so much that an [Arbiter.Update] must precede its next transfer.
+// IsOutdated reports whether an [Arbiter.Update] must precede the contact's next transfer: its demand has grown, or
+// it lacks a turn and no periodic update would give it one.
 func (m *Member) IsOutdated() bool {
 	const maxGrowth = 0.25
+	if !m.turn.MayStartSecondary && !m.arbiter.load.isContended() {
+		return true
+	}
 	demand := m.getDemand()
 	return countSlots(demand.PrimaryBytes)-countSlots(m.demand.PrimaryBytes) >= maxGrowth ||
 		countSlots(demand.SecondaryBytes)-countSlots(m.demand.SecondaryBytes) >= maxGrowth
@@ -127,6 +132,8 @@ type load struct {
 	refusedCount int
 }
 
+func (l load) isContended() bool { return l.demandCount > 1 || l.refusedCount > 0 }
+
 func (l load) countActive() int { return l.demandCount - l.waitingCount }
 
 // New returns an arbiter without members.
@@ -134,7 +141,7 @@ func New(options Options) *Arbiter { return &Arbiter{prober: newProber(options)}
 
 // Join adds a contact. The arbiter calls getDemand in each update, and onChange if that has changed the contact's [Turn].
 func (a *Arbiter) Join(getDemand func() Demand, onChange func()) *Member {
-	m := &Member{getDemand: getDemand, onChange: onChange, turn: Turn{MayStartPrimary: true, MayStartSecondary: true}}
+	m := &Member{arbiter: a, getDemand: getDemand, onChange: onChange, turn: Turn{MayStartPrimary: true, MayStartSecondary: true}}
 	a.members = append(a.members, m)
 	return m
 }
@@ -165,7 +172,7 @@ func (a *Arbiter) Update(now time.Duration) (isContended bool) {
 		}
 	}
 	a.assignTurns(a.prober.getSetting())
-	return a.load.demandCount > 1 || a.load.refusedCount > 0
+	return a.load.isContended()
 }
 
 // Assign is [Arbiter.Update] for a caller that knows what the trials would find. isSaturated reports whether some

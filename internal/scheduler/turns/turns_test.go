@@ -129,3 +129,20 @@ func TestPeersYieldOnlyIfTheirCopiesSlowTheNode(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallDemandIsNotRefusedByATurnThatNoUpdateWillChange(t *testing.T) {
+	arbiter := turns.New(turns.Options{MinSlotCount: 1})
+	large, small := turns.Demand{PrimaryBytes: turns.SlotBytes}, turns.Demand{}
+	arbiter.Join(func() turns.Demand { return large }, func() {})
+	member := arbiter.Join(func() turns.Demand { return small }, func() {})
+	if isContended := arbiter.Update(0); isContended || member.GetTurn().MayStartSecondary {
+		t.Fatalf("contended = %t and turn = %+v, expected no further update and no turn", isContended, member.GetTurn())
+	}
+	large, small = turns.Demand{}, turns.Demand{SecondaryBytes: 1000}
+	if !member.IsOutdated() {
+		t.Fatal("the refusal is not outdated, so the contact would wait for ever")
+	}
+	if arbiter.Update(time.Second); !member.GetTurn().MayStartSecondary {
+		t.Errorf("turn = %+v, expected one that permits the transfer", member.GetTurn())
+	}
+}
