@@ -36,7 +36,8 @@ not even after a restart.
 ## What still grows
 
 - **Refused and failed files** stay tracked. If one is purged, its day must never count as complete, and an aggregate cannot tell which one has gone.
-- **Files on tmpfs** stay tracked, because a write through a mapping changes no stamp there, and **files on FAT** keep their verifications in memory.
+- **Files on FAT** keep their verifications in memory. Files on tmpfs did too at first, because a write through a mapping changes no stamp there. A scan now
+  hashes a sixteenth of the indexed ones, chosen by fingerprint, which needs no state.
 - **One directory** is listed whole, at about 200 bytes an entry.
 - While files are deferred, `files` does not name them, `status` counts them as changing, and no day from the oldest on is complete.
 - A scan costs about 6 us a file in `lstat`, so ten million files take a minute in every five. Only change notifications would avoid that.

@@ -48,25 +48,34 @@ func TestOwnDirectoriesAreNeverWatched(t *testing.T) {
 	}
 }
 
-func TestMappedWriteOnTmpfsIsAccepted(t *testing.T) {
-	f := newFixture(t, "")
+func (f *fixture) useTmpfs() {
 	directory, err := os.MkdirTemp("/dev/shm", "courier-test")
 	if err != nil {
-		t.Skip("no tmpfs:", err)
+		f.t.Skip("no tmpfs:", err)
 	}
-	defer os.RemoveAll(directory)
+	f.t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	f.options.Directory = directory
-	path := f.writeFile("a", "1")
-	f.advanceMinutes(3)
+}
+
+// writeThroughMapping changes the content "1" to "2", and no time of the file.
+func (f *fixture) writeThroughMapping(path string) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	requireNoError(t, err)
+	requireNoError(f.t, err)
 	mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
-	requireNoError(t, err)
+	requireNoError(f.t, err)
 	if string(mapping) == "1" { // The read maps the page, so the write causes no fault.
 		mapping[0] = '2'
 	}
-	requireNoError(t, syscall.Munmap(mapping))
-	requireNoError(t, file.Close())
+	requireNoError(f.t, syscall.Munmap(mapping))
+	requireNoError(f.t, file.Close())
+}
+
+func TestMappedWriteOnTmpfsIsAccepted(t *testing.T) {
+	f := newFixture(t, "")
+	f.useTmpfs()
+	path := f.writeFile("a", "1")
+	f.advanceMinutes(3)
+	f.writeThroughMapping(path)
 	f.advanceMinutes(3)
 	f.requireAccepted(1, 1)
 	if f.latest["a"].SHA256 != sha256.Sum256([]byte("2")) {

@@ -41,7 +41,7 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 	if o.mainFingerprint = o.fingerprint; parent.sidecarOwners[path.Base(relativePath)] {
 		o.includeSidecars(snapshot.GetState(s.source, s.getSourcePath(relativePath)))
 	}
-	if parent.isMemoryBacked {
+	if parent.isMemoryBacked && !parent.usesIndex {
 		s.seenMemoryBytes += info.Size()
 	}
 	tracked, verified := s.claimFile(relativePath, o.fingerprint, o.stamp)
@@ -66,7 +66,7 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	tracked.isBusy, tracked.isFAT, tracked.isMemoryBacked = false, parent.isFAT, parent.isMemoryBacked
+	tracked.isBusy, tracked.isFAT, tracked.isMemoryBacked = false, parent.isFAT, parent.isMemoryBacked && !parent.usesIndex
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 		s.due = append(s.due, tracked)
 	} else if !isRemovable && !tracked.needsTracking() && !tracked.isMemoryBacked {
 		s.forgetFile(tracked)
-		verified.isFinal = s.isFinal(o.latest) && !isInGracePeriod
+		verified.isFinal = s.isFinal(o.latest) && !isInGracePeriod && !parent.isMemoryBacked
 		s.verified[o.fingerprint] = verified
 	}
 	return nil

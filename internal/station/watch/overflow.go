@@ -1,10 +1,15 @@
 package watch
 
 import (
+	"crypto/sha256"
+	"io"
 	"io/fs"
 	"maps"
+	"math/bits"
+	"os"
 	"path"
 	"slices"
+	"syscall"
 	"time"
 
 	"courier/internal/config"
@@ -19,7 +24,7 @@ import (
 //   - Beyond maxWaitingCount, a new file is deferred: it is only counted. Once it has settled, a scan offers it at once,
 //     and waits for the workers instead of queueing more.
 //
-// A file that is refused or failed, or is on a memory-backed file system, stays tracked in any case.
+// A file that is refused or failed stays tracked in any case.
 
 // limits are constant outside tests.
 type limits struct {
@@ -32,7 +37,11 @@ type limits struct {
 
 var defaultLimits = limits{maxVerifiedCount: 1 << 16, maxWaitingCount: 1 << 15, maxDueCount: 1 << 13, minWorkTime: 10 * time.Second}
 
-const queuePollInterval = 2 * time.Millisecond
+const (
+	queuePollInterval = 2 * time.Millisecond
+	// minComparisonScanCount keeps the comparisons of small files to about a tenth of a scan's time.
+	minComparisonScanCount = 16
+)
 
 // A watermark dates the changes in a directory with deferred files. Any later change gets a later time from the file
 // system, whatever its clock says. If that clock steps back, a file may be accepted early, and is accepted again when it changes.
@@ -69,6 +78,8 @@ type overflowState struct {
 	deferredPredateState bool
 	// walkTime is the duration of the last scan without its waits for the workers.
 	walkTime time.Duration
+	// comparisonScanCount is the number of scans that compare each indexed file on a memory-backed file system once.
+	comparisonScanCount uint64
 }
 
 // overflowScan is the part of a scan that this file maintains.
@@ -77,11 +88,12 @@ type overflowScan struct {
 	// waitingCount estimates the tracked files that wait for their first attempt.
 	waitingCount int
 	// members and settled are the results of [Station.ListQuietIDs].
-	members, settled custody.IDSet
-	open             []*listing // the listings that may have candidates
-	nextWatermarks   map[directoryKey]watermark
-	total            deferredTotal
-	workTime         time.Duration
+	members, settled   custody.IDSet
+	open               []*listing // the listings that may have candidates
+	nextWatermarks     map[directoryKey]watermark
+	total              deferredTotal
+	workTime           time.Duration
+	indexedMemoryBytes int64
 }
 
 // A listing is one directory during a scan.
@@ -115,6 +127,7 @@ func (s *scan) startOverflow() {
 	}
 	s.mutex.Unlock()
 	s.nextWatermarks = map[directoryKey]watermark{}
+	s.overflow.comparisonScanCount = max(s.overflow.comparisonScanCount, minComparisonScanCount)
 	if len(s.index.directories) > 0 {
 		s.members, s.settled = s.options.Station.ListQuietIDs()
 	}
@@ -164,7 +177,10 @@ func (s *scan) scanRegularFile(relativePath string, info fs.FileInfo, parent dir
 	l, stamp := parent.listing, vfs.GetStamp(info)
 	key := computeFingerprint(relativePath, stamp, parent.isFAT)
 	position, isIndexed := slices.BinarySearchFunc(l.entries, indexEntry{fingerprint: key}, compareEntries)
-	if isIndexed {
+	if isIndexed && parent.isMemoryBacked && s.hasMappedWrite(relativePath, l.entries[position], info.Size()) {
+		l.mustWrite = true // The next scan finds a new file.
+		return nil
+	} else if isIndexed {
 		if l.isSeen[position] = true; s.isQuiet(l.entries[position].version) || !s.hasWorkTime() {
 			return nil
 		}
@@ -188,16 +204,36 @@ func (s *scan) scanRegularFile(relativePath string, info fs.FileInfo, parent dir
 	} else if isNew {
 		s.waitingCount++
 	}
+	parent.usesIndex = isIndexed || s.isSpilling
 	err := s.scanFile(relativePath, info, parent)
 	if isIndexed && !s.returnToIndex(relativePath, l.entries[position]) {
 		l.isSeen[position], l.mustWrite = false, true
-	} else if !isIndexed && s.isSpilling && !parent.isFAT && !parent.isMemoryBacked {
+	} else if !isIndexed && s.isSpilling && !parent.isFAT {
 		l.candidates = append(l.candidates, candidate{relativePath, key})
 	}
 	if isOverflow && len(s.due) >= s.overflow.maxDueCount {
 		s.runDueFiles()
 	}
 	return err
+}
+
+// hasMappedWrite compares an indexed file on a memory-backed file system with entry, if this scan is its turn.
+func (s *scan) hasMappedWrite(relativePath string, entry indexEntry, sizeBytes int64) bool {
+	s.indexedMemoryBytes += sizeBytes
+	if (uint64(entry.fingerprint)+uint64(s.scanNumber))%s.overflow.comparisonScanCount != 0 {
+		return false
+	}
+	hasher := sha256.New()
+	err := s.source.RunWithTimeout(s.getSourcePath(relativePath), func(fileSystem vfs.FS) error {
+		file, err := fileSystem.OpenFile(s.getSourcePath(relativePath), os.O_RDONLY|syscall.O_NONBLOCK, 0) // A FIFO may have taken the name.
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		_, err = io.CopyBuffer(hasher, io.NewSectionReader(file, 0, sizeBytes), make([]byte, min(sizeBytes+1, 64<<10)))
+		return err
+	})
+	return err == nil && shortenDigest([sha256.Size]byte(hasher.Sum(nil))) != entry.digest
 }
 
 // hasRoomFor reports whether a new file is tracked. Urgent files have room of their own.
@@ -333,6 +369,8 @@ func (s *scan) finishOverflow(duration time.Duration) {
 	s.saveListings()
 	s.forgetUnseenDirectories()
 	s.overflow.watermarks, s.overflow.walkTime = s.nextWatermarks, duration-s.workTime
+	// A power of two rarely changes, so that each file gets its turn.
+	s.overflow.comparisonScanCount = 1 << bits.Len(uint(float64(s.indexedMemoryBytes)/memoryBytesPerSecond/s.getScanInterval().Seconds()))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.overflow.deferredPredateState = s.total.fileCount > 0 && (s.isStateLost || s.overflow.deferredPredateState)

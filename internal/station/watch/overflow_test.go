@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -155,4 +156,23 @@ func TestScanWithoutWorkTimeLeavesDueFilesToTheNext(t *testing.T) {
 	f.overflow.limits = testLimits
 	f.advanceMinutes(1)
 	f.requireAcceptedCount(largeTreeFileCount)
+}
+
+func TestLargeTreeOnTmpfsIsIndexedAndStillCompared(t *testing.T) {
+	f := newFixture(t, "settle_time = '1m'")
+	f.useTmpfs()
+	f.overflow.limits = testLimits
+	for index := range largeTreeFileCount {
+		f.writeFile(getTreePath(index), "1")
+	}
+	f.advanceMinutes(2 * minComparisonScanCount)
+	f.requireAcceptedCount(largeTreeFileCount)
+	f.requireBoundedMemory()
+	changedPath := getTreePath(120)
+	f.writeThroughMapping(filepath.Join(f.options.Directory, changedPath))
+	f.advanceMinutes(minComparisonScanCount + 3)
+	if f.requireAcceptedCount(largeTreeFileCount + 1); f.latest[changedPath].SHA256 != sha256.Sum256([]byte("2")) {
+		t.Error("the newest version lacks the mapped write")
+	}
+	f.requireBoundedMemory()
 }

@@ -121,6 +121,8 @@ type directory struct {
 	// sidecarOwners is the result of listSidecarOwners.
 	sidecarOwners map[string]bool
 	listing       *listing
+	// usesIndex reports that the file at hand is in the index, or moves there once it is accepted.
+	usesIndex bool
 }
 
 // scanDirectory scans a subtree. It follows no symbolic link below the root.
@@ -214,7 +216,7 @@ func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo
 	case s.options.ExcludedDirectories.Contains(info):
 		s.markSkipped(relativePath, fleet.FileIgnored, "the node's own directory")
 	default:
-		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT, parent.isMemoryBacked, parent.volumeID, nil, nil})
+		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT, parent.isMemoryBacked, parent.volumeID, nil, nil, false})
 	}
 	return nil
 }

@@ -149,7 +149,7 @@ type trackedFile struct {
 	isFAT     bool
 	// predatesState reports that the fingerprint was found under [state.isStateLost].
 	predatesState bool
-	// isMemoryBacked is [vfs.Space.IsMemoryBacked]. Such a file stays tracked, and was last read at comparedAt.
+	// isMemoryBacked is [vfs.Space.IsMemoryBacked] for a file outside the index. It stays tracked, and was last read at comparedAt.
 	isMemoryBacked bool
 	comparedAt     time.Duration
 	isSaved        bool // the state file has the present timers
