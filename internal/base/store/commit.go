@@ -134,10 +134,13 @@ func (s *Store) commitFiles(isSelected func(*stagedFile) bool) error {
 func (s *Store) takeUncommitted(isSelected func(*stagedFile) bool) (files []*stagedFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, file := range s.uncommitted.listSorted() {
-		if !isSelected(file) {
-			continue
+	selected := fileSet{} // The set also has every file that is being assembled, and a sort of those would dominate.
+	for id, file := range s.uncommitted {
+		if isSelected(file) {
+			selected[id] = file
 		}
+	}
+	for _, file := range selected.listSorted() {
 		delete(s.uncommitted, file.ID)
 		file.accessCount++
 		file.unsyncedBytes = 0
