@@ -58,10 +58,7 @@ func writeHistory(baseDirectory string) error {
 	if err != nil {
 		return err
 	}
-	for range 200 { // enough for the largest merge
-		err = errors.Join(err, h.Maintain())
-	}
-	return errors.Join(err, h.Close())
+	return errors.Join(h.Maintain(), h.Close())
 }
 
 // writeReplica bypasses the index, which is built faster at once than day by day.

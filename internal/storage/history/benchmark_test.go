@@ -19,7 +19,7 @@ func BenchmarkRebuild(b *testing.B) {
 	h, err := Open(options)
 	requireSuccess(b, err)
 	for sequence := range b.N {
-		entry := newEntry(sequence, fmt.Sprint("sds/2027/XX/S042/HHZ.D/XX.S042..HHZ.D.", sequence))
+		entry := newEntry(sequence, fmt.Sprintf("sds/2027/XX/S%04[1]d/HHZ.D/XX.S%04[1]d..HHZ.D.%03[2]d", sequence%10_000, sequence/10_000))
 		entry.SHA256 = sha256.Sum256([]byte(entry.Path))
 		for _, r := range h.replicas {
 			_, err := r.log.Append(AppendEntry(nil, entry))

@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
@@ -54,7 +53,7 @@ func (x *index) planUpdate(anchors []anchor, end int64) *update {
 			u.claims = append(u.claims, claims...)
 		}
 	}
-	slices.SortFunc(u.claims, func(a, b claim) int { return cmp.Or(cmp.Compare(a.offset, b.offset), strings.Compare(a.Path, b.Path)) })
+	slices.SortFunc(u.claims, func(a, b claim) int { return cmp.Or(a.compare(b.PathKey), cmp.Compare(a.offset, b.offset)) })
 	x.recent = append(x.recent, newRecentEntries())
 	return u
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -30,6 +31,12 @@ const (
 
 func getIDKey(id manifest.FileID) key {
 	return key{byID, PathKey{Station: id.Station}, id.Epoch, id.Sequence}
+}
+
+// compare is the order of the tables. Rows are inserted in it, because day files continue thousands of directories in
+// turn, whose pages do not fit in the cache.
+func (k PathKey) compare(other PathKey) int {
+	return cmp.Or(cmp.Compare(k.Station, other.Station), strings.Compare(k.Path, other.Path))
 }
 
 func (k PathKey) getKey() key { return key{kind: byPath, PathKey: k} }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"iter"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"courier/internal/format/wire"
@@ -180,32 +181,47 @@ func (t *table) apply(u *update) error {
 				c.Station, c.Path, c.position.Epoch, c.position.Sequence, c.offset)
 		}
 		tx.Exec("REPLACE INTO checkpoint VALUES (0, ?)", u.encode())
-		return u.log.ScanRange(u.start, u.end, func(offset int64, record []byte) error {
+		var rows []pathRow
+		err := u.log.ScanRange(u.start, u.end, func(offset int64, record []byte) error {
 			entry, err := DecodeEntry(record)
-			if err == nil {
-				insertEntry(tx, &entry, offset)
+			if id := entry.ID; err == nil &&
+				tx.Exec("INSERT OR IGNORE INTO versions VALUES (?, ?, ?, ?, ?, ?)", id.Station, id.Epoch, id.Sequence, entry.IsRevision, entry.Priority, offset) == 1 {
+				rows = append(rows, pathRow{entry.PathKey(), offset, entry.Version, entry.ContentKey().getKey().number, entry.Outcome.isVersion()})
 			}
 			return cmp.Or(err, tx.Err())
 		})
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(rows, func(a, b pathRow) int { return cmp.Or(a.compare(b.PathKey), cmp.Compare(a.offset, b.offset)) })
+		for _, row := range rows {
+			insertPath(tx, row)
+		}
+		return nil
 	})
 }
 
-func insertEntry(tx *database.Tx, entry *Entry, offset int64) {
-	id, content := entry.ID, entry.ContentKey().getKey().number
-	if tx.Exec("INSERT OR IGNORE INTO versions VALUES (?, ?, ?, ?, ?, ?)", id.Station, id.Epoch, id.Sequence, entry.IsRevision, entry.Priority, offset) == 0 {
-		return
-	}
+// A pathRow is what the tables of paths and contents need of an entry.
+type pathRow struct {
+	PathKey
+	offset    int64
+	version   uint64
+	content   uint32
+	isVersion bool
+}
+
+func insertPath(tx *database.Tx, row pathRow) {
 	var version, position any // NULL unless the entry can own its path
-	if entry.Outcome.isVersion() {
-		version, position = entry.Version, offset
+	if row.isVersion {
+		version, position = row.version, row.offset
 	}
-	if tx.Exec("INSERT OR IGNORE INTO paths VALUES (?, ?, ?, ?, ?, ?)", id.Station, entry.Path, offset, content, version, position) == 1 {
+	if tx.Exec("INSERT OR IGNORE INTO paths VALUES (?, ?, ?, ?, ?, ?)", row.Station, row.Path, row.offset, row.content, version, position) == 1 {
 		return
 	}
-	tx.Exec("INSERT INTO contents SELECT first_position, ?, ? FROM paths WHERE station = ? AND path = ?", content, offset, id.Station, entry.Path)
-	if version != nil { // SQLite reads a version from 2^63 on as negative.
+	tx.Exec("INSERT INTO contents SELECT first_position, ?, ? FROM paths WHERE station = ? AND path = ?", row.content, row.offset, row.Station, row.Path)
+	if row.isVersion { // SQLite reads a version from 2^63 on as negative.
 		tx.Exec(`UPDATE paths SET owner_version = ?1, owner_position = ?2 WHERE station = ?3 AND path = ?4
-			AND (owner_version IS NULL OR (owner_version < 0, owner_version) < (?1 < 0, ?1))`, version, offset, id.Station, entry.Path)
+			AND (owner_version IS NULL OR (owner_version < 0, owner_version) < (?1 < 0, ?1))`, version, row.offset, row.Station, row.Path)
 	}
 }
 
