@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -10,6 +11,9 @@ import (
 	"courier/internal/evaluation/simulator/compare"
 	"courier/internal/scheduler/policy"
 )
+
+// boundGCPercent trades little time for memory: a bound retains the whole scenario, and allocates few objects.
+const boundGCPercent = 40
 
 func newSimulateCommand() *cobra.Command {
 	var flags simulationFlags
@@ -31,6 +35,9 @@ Exit codes: 0 finished, 1 failure or a violated promise, 2 invalid usage.`,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := compare.CheckPolicy(policyName); err != nil {
 				return usageError{err}
+			}
+			if policyName == compare.BoundName || policyName == compare.ProtocolBoundName {
+				defer debug.SetGCPercent(debug.SetGCPercent(boundGCPercent))
 			}
 			s, err := flags.loadScenario(newDirectorySource(arguments[0]))
 			if err != nil {
