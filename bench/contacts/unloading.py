@@ -16,6 +16,13 @@ from pathlib import Path
 
 from harness import Fleet, Node, PhaseMeter, limit_link_rate, limit_port_rates, remove_node, run_contact, wait_until
 
+DIAL_DURATION_S = 2
+
+
+def send_signal(nodes: list[Node], signal_number: int) -> None:
+    for node in nodes:
+        os.kill(node.get_process_id(), signal_number)
+
 
 def generate_content(station_name: str, file_index: int, file_bytes: int) -> bytes:
     return random.Random(f"{station_name}/{file_index}").randbytes(file_bytes)
@@ -65,29 +72,32 @@ def measure_unloading(args: argparse.Namespace, fleet: Fleet, pool: ThreadPoolEx
     def list_delivered(station: Node) -> list[Path]:
         return list(base.directory.glob(f"delivered/{station.name}/*/*"))
 
-    stalled, waits_s = relays[: args.stalled_count], {}
+    stalled, arriving = relays[: args.stalled_count], relays[args.stalled_count :]
     measured = list(zip(stations, file_counts))[args.stalled_count :]
     try:
         for relay in stalled:
             base.connect_to(relay)
             wait_until(lambda: any(contact["sent_payload_bytes"] for contact in relay.get_contacts()), 10, 0.001)  # noqa: B023
-            os.kill(relay.get_process_id(), signal.SIGSTOP)
-        with PhaseMeter("unloading", [base]) as meter:
-            list(pool.map(lambda relay: base.open_client().connect_to(relay), relays[args.stalled_count :]))
-            connected_s = meter.get_elapsed_s()
-            while len(waits_s) < len(measured):
-                time.sleep(0.1)
+            send_signal([relay], signal.SIGSTOP)
+        send_signal(arriving, signal.SIGSTOP)  # so that all handshakes begin at once
+        with ThreadPoolExecutor(len(arriving)) as dialers:
+            dials = [dialers.submit(base.open_client().connect_to, relay) for relay in arriving]
+            time.sleep(DIAL_DURATION_S)
+            with PhaseMeter("unloading", [base]) as meter:
+                start_time = time.time()
+                send_signal(arriving, signal.SIGCONT)
+                for dial in dials:
+                    dial.result()
                 for station, file_count in measured:
-                    if station.name not in waits_s and len(list_delivered(station)) == file_count:
-                        waits_s[station.name] = meter.get_elapsed_s()
+                    wait_until(lambda: len(list_delivered(station)) == file_count)  # noqa: B023
     finally:
-        for relay in stalled:
-            os.kill(relay.get_process_id(), signal.SIGCONT)
+        send_signal(relays, signal.SIGCONT)
+    waits_s = [max(path.stat().st_ctime for path in list_delivered(station)) - start_time for station, _ in measured]
     for station, _ in measured:
         for path in list_delivered(station):
             if path.read_bytes() != generate_content(station.name, int(path.name), args.file_bytes):
                 raise SystemExit(f"{path} differs from its source")
-    deciles = statistics.quantiles(waits_s.values(), n=10)
+    deciles = statistics.quantiles(waits_s, n=10)
     meter.print_report(sum(count for _, count in measured) * args.file_bytes)
-    print(f"    connected in {connected_s:.1f} s; half, 90% and all relays were delivered after {deciles[4]:.1f}, {deciles[8]:.1f} and {meter.wall_s:.1f} s")
-    print(f"{deciles[4] / meter.wall_s:.2f}")
+    print(f"    10%, half, 90% and all relays were delivered after {deciles[0]:.1f}, {deciles[4]:.1f}, {deciles[8]:.1f} and {max(waits_s):.1f} s")
+    print(f"{deciles[4] / max(waits_s):.2f}")

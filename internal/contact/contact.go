@@ -341,6 +341,7 @@ func (c *Contact) handleTick(now time.Time) error {
 	}
 	c.endBackoffIfDue(now)
 	c.announceUnloaded(now)
+	c.renewYield(now)
 	c.sender.preemptIfDue(now)
 	if c.isCheckpointDue() {
 		c.startCommit()

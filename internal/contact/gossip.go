@@ -23,7 +23,7 @@ func (c *Contact) handleHello(hello helloMessage) error {
 	usage, peer := c.node.Store.GetUsage(), c.describePeer()
 	c.node.WithState(func(s *node.State) {
 		c.plan = s.Scheduler.AcceptHello(s.Clock, peer, hello.clock, usage)
-		c.joinTurns()
+		c.joinTurns(s)
 		c.sendQuestion(s)
 	})
 	c.node.RequestFlush() // a vehicle may lose its power before the contact ends

@@ -123,7 +123,7 @@ type blockPrefix struct {
 // isLinkMessage reports whether m is no progress: it only keeps the link alive, measures it, or reports a wait.
 func isLinkMessage(m message) bool {
 	switch m.(type) {
-	case heartbeatMessage, pingMessage, pongMessage, timeoutMessage, unloadedMessage:
+	case heartbeatMessage, pingMessage, pongMessage, timeoutMessage, unloadedMessage, yieldMessage:
 		return true
 	}
 	return false

@@ -16,6 +16,10 @@ import (
 
 const frameYield frameType = 48
 
+// yieldDuration is how long a request to yield lasts. Its sender repeats it at each tick, and a link that has gone
+// silent could not deliver its withdrawal.
+const yieldDuration = 2 * tickInterval
+
 // yieldMessage says whether its receiver must suspend its copies to other relays, which would slow the sender's contacts.
 type yieldMessage bool
 
@@ -36,14 +40,17 @@ type turnState struct {
 	// isHolding is set while the oldest unanswered offer waits for a turn.
 	isHolding    bool
 	isYieldAsked bool
+	// yieldDeadline is the end of the peer's request to yield, or zero.
+	yieldDeadline time.Time
 	// isRoundDeferred is set while records may be waiting for the next round, whose predecessor was at roundTime.
 	isRoundDeferred bool
 	roundTime       time.Time
 }
 
-func (c *Contact) joinTurns() {
+func (c *Contact) joinTurns(s *node.State) {
 	if !c.isLimited() {
 		c.turn.member = c.plan.JoinTurns(c.getFlows, c.turn.changed.Notify)
+		c.node.UpdateTurns(s)
 	}
 }
 
@@ -145,10 +152,24 @@ func (c *Contact) deferRound(now time.Time) bool {
 
 // handleYield ignores a relay, which could otherwise stop this node's copies.
 func (c *Contact) handleYield(m yieldMessage) {
-	if c.turn.member != nil && c.peer.Role != fleet.RoleRelay {
-		c.node.WithState(func(s *node.State) {
-			c.turn.member.SetYield(bool(m))
-			c.node.UpdateTurns(s)
-		})
+	if c.turn.member == nil || c.peer.Role == fleet.RoleRelay {
+		return
+	}
+	if c.turn.yieldDeadline = (time.Time{}); m {
+		c.turn.yieldDeadline = time.Now().Add(yieldDuration)
+	}
+	c.node.WithState(func(s *node.State) {
+		c.turn.member.SetYield(bool(m))
+		c.node.UpdateTurns(s)
+	})
+}
+
+// renewYield repeats this side's request to yield, and ends the peer's if that was not repeated.
+func (c *Contact) renewYield(now time.Time) {
+	if c.turn.isYieldAsked {
+		c.outbound.queuePrompt(yieldMessage(true))
+	}
+	if deadline := c.turn.yieldDeadline; !deadline.IsZero() && now.After(deadline) {
+		c.handleYield(false)
 	}
 }

@@ -179,3 +179,29 @@ func TestOverlappingShortContactsCarryALargeFileAsDataPieces(t *testing.T) {
 		}
 	})
 }
+
+func TestRelaysResumeTheirCopiesWhenTheStationFallsSilent(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, medium := roletest.NewFleet(t), &radio{bytesPerSecond: 2 * megabyte}
+		station := f.StartNode("station", fleet.RoleStation, 100*megabyte)
+		first, second := f.StartNode("first", fleet.RoleRelay, 100*megabyte), f.StartNode("second", fleet.RoleRelay, 100*megabyte)
+		station.Send("small", megabyte, api.SendOptions{})
+		first.Visit(station)
+		for _, path := range []string{"a", "b"} {
+			station.Send(path, 10*megabyte, api.SendOptions{})
+		}
+		connectByRadio(t, station, first, medium)
+		connectByRadio(t, station, second, medium)
+		time.Sleep(1500 * time.Millisecond)
+		pair := connectByRadio(t, first, second, &radio{bytesPerSecond: 100 * megabyte})
+		time.Sleep(time.Second)
+		yieldingBytes := pair.sides[0].GetStatus().SentPayloadBytes
+		go medium.transmit(9 * medium.bytesPerSecond) // Nothing else passes for 9 s, which ends no contact.
+		time.Sleep(5 * time.Second)
+		if resumedBytes := pair.sides[0].GetStatus().SentPayloadBytes; yieldingBytes > 0 || resumedBytes == 0 {
+			t.Errorf("a relay copied %d bytes while it had to yield and %d after 5 s of silence, expected none and some", yieldingBytes, resumedBytes)
+		}
+		time.Sleep(5 * time.Second)
+	})
+}

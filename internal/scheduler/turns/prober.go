@@ -170,7 +170,7 @@ func (p *prober) startDueTrial(now time.Duration, rate float64, l load) {
 	hasStalled := rate <= stallShare*p.saturatedRate
 	hasDrained := l.runningSlots < float64(trial.slotCount)+1 // The contacts of a failed raise finish their transfers.
 	// Without a waiting contact nothing shows that the links are shared, so the peers need not wait for their first trial.
-	isPeerTrialDue := now >= p.peerTrials.dueAt || !p.hasTriedPeers && l.waitingCount == 0 || hasStalled && p.saturatedRate > 0 && !p.accepted.arePeersYielding
+	isPeerTrialDue := now >= p.peerTrials.dueAt || !p.hasTriedPeers && l.waitingCount == 0 || hasStalled && p.saturatedRate > 0
 	switch {
 	case l.waitingCount > 0 && (now >= p.raises.dueAt && hasDrained || hasStalled):
 		trial.trialSlotCount = trial.slotCount
