@@ -34,7 +34,7 @@ func BenchmarkStation(b *testing.B) {
 		b.Run(fmt.Sprintf("files=%d", fileCount), func(b *testing.B) {
 			fleet := clitest.NewFleet(b)
 			station := fleet.AddNode("station", "station")
-			queueFiles(b, station, fileCount, 2)
+			queueFiles(b, station, clitest.GetBinary(b), fileCount, 2)
 			measureStart(b, station)
 			measureContact(b, station, fleet.AddNode("relay", "relay"))
 			b.ReportMetric(readPeakMebibytes(b, station), "sending-MiB")
@@ -44,12 +44,16 @@ func BenchmarkStation(b *testing.B) {
 
 // BenchmarkRelay measures a relay that holds k pieces of many files. Each case runs once.
 func BenchmarkRelay(b *testing.B) {
+	release := os.Getenv("COURIER_0_4_0")
+	if release == "" {
+		b.Skip("COURIER_0_4_0 must name a binary of release 0.4.0, because a later station bundles the files")
+	}
 	for _, size := range []struct{ fileCount, k int }{{40_000, 16}, {320_000, 2}, {400_000, 16}} {
 		b.Run(fmt.Sprintf("pieces=%d/files=%d", size.fileCount*size.k, size.fileCount), func(b *testing.B) {
 			fleet := clitest.NewFleet(b)
 			station, holder := fleet.AddNode("station", "station"), fleet.AddNode("holder", "relay")
-			queueFiles(b, station, size.fileCount, size.k)
-			fillRelay(b, station, holder, size.fileCount*size.k)
+			queueFiles(b, station, release, size.fileCount, size.k)
+			fillRelay(b, station, holder, release, size.fileCount*size.k)
 			b.ReportMetric(readPeakMebibytes(b, holder), "receiving-MiB")
 			measureStart(b, holder)
 			measureContact(b, holder, fleet.AddNode("relay", "relay"))
@@ -60,8 +64,8 @@ func BenchmarkRelay(b *testing.B) {
 	}
 }
 
-func queueFiles(b *testing.B, station *clitest.Node, fileCount, k int) {
-	station.Configure(func(c *config.Config) { c.MinPieceBytes = pieceBytes }).Start()
+func queueFiles(b *testing.B, station *clitest.Node, binary string, fileCount, k int) {
+	station.Configure(func(c *config.Config) { c.MinPieceBytes = pieceBytes }).StartBinary(binary)
 	station.Configure(func(c *config.Config) { c.MinPieceBytes = config.Default().MinPieceBytes })
 	sourcePath := api.Path(clitest.WriteRandomFile(b, filepath.Join(b.TempDir(), "source"), int64(k*pieceBytes)))
 	for first := 0; first < fileCount; first += filesPerSend {
@@ -80,9 +84,9 @@ func queueFiles(b *testing.B, station *clitest.Node, fileCount, k int) {
 }
 
 // fillRelay gives the relay k pieces of every file, and stops the station.
-func fillRelay(b *testing.B, station, relay *clitest.Node, expectedPieceCount int) {
+func fillRelay(b *testing.B, station, relay *clitest.Node, binary string, expectedPieceCount int) {
 	station.Kill()
-	station.Start("--policy", "exact").Connect(relay.Start())
+	station.StartBinary(binary, "--policy", "exact").Connect(relay.Start())
 	requireSuccess(b, relay.Client.Wait(b.Context(), api.ConditionContactDone))
 	station.Disconnect(relay)
 	station.Destroy()

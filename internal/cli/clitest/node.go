@@ -85,7 +85,13 @@ func (n *Node) Configure(edit func(*config.Config)) *Node {
 // Start runs the daemon on a free loopback port and returns once it is ready.
 func (n *Node) Start(runFlags ...string) *Node {
 	n.t.Helper()
-	return n.startCommand(exec.Command(GetBinary(n.t), append([]string{"run", "-d", n.Directory, "--listen", NewListenAddress(), "--no-discovery"}, runFlags...)...))
+	return n.StartBinary(GetBinary(n.t), runFlags...)
+}
+
+// StartBinary is [Node.Start] with another binary, such as an earlier release.
+func (n *Node) StartBinary(binary string, runFlags ...string) *Node {
+	n.t.Helper()
+	return n.startCommand(exec.Command(binary, append([]string{"run", "-d", n.Directory, "--listen", NewListenAddress(), "--no-discovery"}, runFlags...)...))
 }
 
 // StartInNamespace runs the daemon in a network namespace, with its configured listen address and
