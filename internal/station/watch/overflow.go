@@ -76,8 +76,8 @@ type overflowState struct {
 	deferred   deferredTotal
 	// deferredPredateState is [trackedFile.predatesState] for the deferred files.
 	deferredPredateState bool
-	// walkTime is the duration of the last scan without its waits for the workers.
-	walkTime time.Duration
+	// walkTime is the duration of the last scan without lastWorkTime, its waits for the workers.
+	walkTime, lastWorkTime time.Duration
 	// comparisonScanCount is the number of scans that compare each indexed file on a memory-backed file system once.
 	comparisonScanCount uint64
 }
@@ -194,8 +194,9 @@ func (s *scan) scanRegularFile(relativePath string, info fs.FileInfo, parent dir
 	s.mutex.Unlock()
 
 	isOverflow := isIndexed
-	if isNew && !s.hasRoomFor(relativePath) {
-		if l.watermark.settled.IsZero() || getLastChange(stamp).After(l.watermark.settled) || !s.hasWorkTime() {
+	hasSettled := !l.watermark.settled.IsZero() && !getLastChange(stamp).After(l.watermark.settled)
+	if isNew && (hasSettled || !s.hasRoomFor(relativePath)) { // A settled file that took free room would wait once more.
+		if !hasSettled || !s.hasWorkTime() {
 			s.deferFile(l, stamp)
 			return nil
 		}
@@ -368,7 +369,7 @@ func (s *scan) saveListing(l *listing) {
 func (s *scan) finishOverflow(duration time.Duration) {
 	s.saveListings()
 	s.forgetUnseenDirectories()
-	s.overflow.watermarks, s.overflow.walkTime = s.nextWatermarks, duration-s.workTime
+	s.overflow.watermarks, s.overflow.walkTime, s.overflow.lastWorkTime = s.nextWatermarks, duration-s.workTime, s.workTime
 	// A power of two rarely changes, so that each file gets its turn.
 	s.overflow.comparisonScanCount = 1 << bits.Len(uint(float64(s.indexedMemoryBytes)/memoryBytesPerSecond/s.getScanInterval().Seconds()))
 	s.mutex.Lock()

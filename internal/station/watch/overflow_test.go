@@ -176,3 +176,12 @@ func TestLargeTreeOnTmpfsIsIndexedAndStillCompared(t *testing.T) {
 	}
 	f.requireBoundedMemory()
 }
+
+func TestSettledDeferredFilesDoNotWaitAgainForFreeRoom(t *testing.T) {
+	f := newLargeFixture(t, "")
+	f.advanceMinutes(0)
+	f.uptime += time.Minute
+	f.overflow.maxWaitingCount = largeTreeFileCount // as after the tracked files have been accepted
+	f.advanceMinutes(0)
+	f.requireAcceptedCount(largeTreeFileCount)
+}

@@ -167,8 +167,8 @@ func (w *Watcher) Run(ctx context.Context) {
 		w.scanMutex.Lock()
 		start, timeoutCount := time.Now(), w.source.timeoutCount.Load()
 		w.scanTree(ctx)
+		duration := time.Since(start) - w.overflow.lastWorkTime
 		w.scanMutex.Unlock()
-		duration := time.Since(start)
 		if w.source.timeoutCount.Load() != timeoutCount { // a timeout says nothing about the size of the tree
 			duration = 0
 		}
