@@ -32,9 +32,6 @@ func (w Writer) WriteBits(buffer []byte, value uint64, bitCount uint) Writer {
 // Len returns the number of bytes of the buffer that are in use. The last is padded with zeros.
 func (w Writer) Len() int { return int(w.bitOffset+7) / 8 }
 
-// CountPaddingBits returns the number of bits that complete the last byte.
-func (w Writer) CountPaddingBits() uint { return -w.bitOffset % 8 }
-
 // ReadBits returns bitCount bits of data from bitOffset. Bits past the end of data are zero.
 func ReadBits(data []byte, bitOffset, bitCount uint) uint64 {
 	var word uint64

@@ -135,23 +135,18 @@ func (b *blockCoder) codeInterior() {
 		expected := b.weights[position].predictMagnitude(&f)
 
 		// The raw bits of the token are followed by a sign, unless the value is zero.
-		context := b.firstContext + int(density.context) + magnitudeLevels.getLevel(expected)
-		var value, magnitude int32
-		var signBits uint32
-		if coder.isDecoding {
-			token := coder.decodeSymbol(context) % symbolCount
-			signBits = (token + 15) >> 4
-			raw := int32(coder.rawInput.readBits(tokenBits[token] + uint(signBits)))
+		value := int32(b.values[position])
+		magnitude := abs(value)
+		token := coder.codeSymbol(b.firstContext+int(density.context)+magnitudeLevels.getLevel(expected), uint32(tokens.getLevel(magnitude))) % symbolCount
+		signBits := (token + 15) >> 4
+		if bitCount := tokenBits[token] + uint(signBits); coder.isDecoding {
+			raw := int32(coder.rawInput.readBits(bitCount))
 			magnitude = int32(tokenStarts[token]) + raw>>1
 			value = applySign(magnitude, -(raw & 1))
 			b.values[position] = int16(value)
 			b.mask |= uint64(signBits) << position
 		} else {
-			value = int32(b.values[position])
-			magnitude = abs(value)
-			token := coder.queueSymbol(context, uint32(tokens.getLevel(magnitude))) % symbolCount
-			signBits = (token + 15) >> 4
-			coder.rawOutput.AppendBits((uint32(magnitude)-tokenStarts[token])<<1|uint32(value)>>31, tokenBits[token]+uint(signBits))
+			coder.rawOutput.AppendBits((uint32(magnitude)-tokenStarts[token])<<1|uint32(value)>>31, bitCount)
 		}
 
 		own[at] = uint16(min(magnitude, 255))

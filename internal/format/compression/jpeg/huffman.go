@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"courier/internal/format/compression/bitstream"
 	"courier/internal/format/wire"
 )
 
@@ -151,53 +150,34 @@ func (r *scanReader) readBlock(b *block, c *component, previousDC *int16) bool {
 func (w *scanWriter) writeMCU(blocks []block, h *header) {
 	for i, index := range h.blockComponents {
 		if h.isLossless {
-			w.writeBits(h.components[index].dcTable.encodeValue(0, int32(blocks[i].values[0])))
+			w.AppendBits(h.components[index].dcTable.encodeValue(0, int32(blocks[i].values[0])))
 		} else {
 			w.writeBlock(&blocks[i], &h.components[index], &w.previousDC[index])
 		}
 	}
 }
 
-// writeBlock keeps the position in registers, and writes the bytes of each code without a branch.
 func (w *scanWriter) writeBlock(b *block, c *component, previousDC *int16) {
-	w.reserveBytes(maxBlockBytes)
-	output, position, table := w.output, w.position, c.acTable
-	encoded, bitCount := c.dcTable.encodeValue(0, int32(b.values[0]-*previousDC))
-	position = position.WriteBits(output, uint64(encoded), bitCount)
+	w.AppendBits(c.dcTable.encodeValue(0, int32(b.values[0]-*previousDC)))
 	*previousDC = b.values[0]
 	indexMask := uint64(0)
-	for row := range 8 {
-		indexMask |= zigzagMasks[row][uint8(b.mask>>(8*row))]
+	for mask := b.mask; mask != 0; mask &= mask - 1 {
+		indexMask |= 1 << (zigzagIndexes[bits.TrailingZeros64(mask)&63] & 63)
 	}
 	previousIndex := 0
 	for ; indexMask != 0; indexMask &= indexMask - 1 {
 		index := bits.TrailingZeros64(indexMask) & 63
 		zeroCount := index - previousIndex - 1
 		for ; zeroCount > 15; zeroCount -= 16 {
-			position = table.codes[symbolZeroRun].writeTo(output, position)
+			w.AppendBits(c.acTable.encodeValue(15, 0))
 		}
-		encoded, bitCount := table.encodeValue(zeroCount, int32(b.values[zigzagPositions[index]&63]))
-		position, previousIndex = position.WriteBits(output, uint64(encoded), bitCount), index
+		w.AppendBits(c.acTable.encodeValue(zeroCount, int32(b.values[zigzagPositions[index]&63])))
+		previousIndex = index
 	}
 	if previousIndex != 63 {
-		position = table.codes[symbolEndOfBlock].writeTo(output, position)
+		w.AppendBits(c.acTable.encodeValue(0, 0))
 	}
-	w.position = position
 }
-
-func (code huffmanCode) writeTo(output []byte, position bitstream.Writer) bitstream.Writer {
-	return position.WriteBits(output, uint64(code.value), uint(code.bitCount))
-}
-
-// zigzagMasks turns one row of block.mask into a mask of indexes in the order of a scan.
-var zigzagMasks = func() (masks [8][256]uint64) {
-	for position, index := range zigzagIndexes {
-		for rowMask := range 256 {
-			masks[position/8][rowMask] |= uint64(rowMask>>(position%8)&1) << index
-		}
-	}
-	return masks
-}()
 
 // encodeValue returns the code of the symbol for zeroCount zeros and value, followed by the bits of value.
 func (t *huffmanTable) encodeValue(zeroCount int, value int32) (encoded uint32, bitCount uint) {

@@ -118,7 +118,6 @@ func (r *Recoder) encodeRun(scan []byte, h *header) (start, end, mcuCount int) {
 	r.model.codeBits(uint32(bitstream.ReadBits(reader.data, reader.bitOffset-headBits, headBits)), headBits)
 	r.model.startRun(h)
 	for intervalStart := 0; ; mcuCount++ {
-		r.model.reserveQueue()
 		bitOffset, intervalIndex := reader.bitOffset, reader.intervalIndex
 		isRestart := h.restartInterval > 0 && reader.isAtRestart()
 		if isRestart {
@@ -142,10 +141,10 @@ func (r *Recoder) decodeRun(h *header, mcuCount, contentBytes int) {
 	w.isUnstuffed = h.isUnstuffed
 	w.nextRestart = uint8(r.model.codeBits(0, 3))
 	headBits := uint(r.model.codeBits(0, 3))
-	w.writeBits(r.model.codeBits(0, headBits), headBits)
+	w.AppendBits(r.model.codeBits(0, headBits), headBits)
 	r.model.startRun(h)
 	intervalStart := 0
-	for index := 0; index < mcuCount && len(w.content)+w.position.Len() <= contentBytes; index++ {
+	for index := 0; index < mcuCount && len(w.content)+int(w.CountBits()/8) <= contentBytes; index++ {
 		if r.codeRestart(false, h, index-intervalStart) {
 			w.writeRestart(r.codePadding(0, w.countPaddingBits()))
 			intervalStart = index

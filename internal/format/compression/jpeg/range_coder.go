@@ -18,8 +18,6 @@ const (
 	countIncrement     = 8
 	maxTotalCount      = 16000
 	maxRebuildInterval = 200
-	// maxQueueLength is more than twice the symbols of an MCU and of the ends of a run.
-	maxQueueLength = 2048
 )
 
 var initialCounts = [symbolCount]uint16{6, 5, 4, 3, 2, 2, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0}
@@ -35,13 +33,6 @@ type distribution struct {
 func (d *distribution) getRange(symbol uint32) (start, frequency uint32) {
 	pair := binary.LittleEndian.Uint32(d.cumulative[2*symbol:])
 	return pair & 0xffff, pair>>16 - pair&0xffff
-}
-
-// useSymbol counts a symbol, and returns its range.
-func (d *distribution) useSymbol(symbol uint32) (start, frequency uint32) {
-	d.remaining--
-	d.counts[symbol] += countIncrement
-	return d.getRange(symbol)
 }
 
 // findSymbol returns the symbol whose range has target. It compares four starts in each subtraction.
@@ -64,10 +55,6 @@ type rangeCoder struct {
 	symbolOutput          []byte
 	rawOutput             bitstream.Appender
 	symbolInput, rawInput bitReader
-
-	// queue has context*symbolCount + symbol for the symbols that are not encoded yet.
-	queue       [maxQueueLength]uint32
-	queueLength uint
 
 	distributions [contextCount]distribution
 }
@@ -92,12 +79,11 @@ func (c *rangeCoder) startEncoding() {
 	c.isDecoding = false
 	c.symbolOutput = c.symbolOutput[:0]
 	c.rawOutput.Reset()
-	c.low, c.width, c.queueLength = 0, math.MaxUint64, 0
+	c.low, c.width = 0, math.MaxUint64
 	clear(c.distributions[:])
 }
 
 func (c *rangeCoder) finishEncoding() (symbols, rawBits []byte) {
-	c.encodeQueue()
 	c.symbolOutput = binary.BigEndian.AppendUint64(c.symbolOutput, c.low)
 	return c.symbolOutput, c.rawOutput.TakeBytes()
 }
@@ -111,49 +97,33 @@ func (c *rangeCoder) startDecoding(symbols, rawBits []byte) {
 	clear(c.distributions[:])
 }
 
-// codeSymbol only queues a symbol to encode, because no context depends on the state of the coder.
 func (c *rangeCoder) codeSymbol(context int, symbol uint32) uint32 {
+	d := &c.distributions[context]
+	if d.remaining == 0 {
+		c.rebuildDistribution(context)
+	}
+	d.remaining--
+	unit := c.width >> frequencyBits
 	if c.isDecoding {
-		return c.decodeSymbol(context)
+		symbol = d.findSymbol(c.low / unit)
 	}
-	return c.queueSymbol(context, symbol)
-}
-
-func (c *rangeCoder) queueSymbol(context int, symbol uint32) uint32 {
-	c.queue[c.queueLength%maxQueueLength] = uint32(context)*symbolCount + symbol%symbolCount
-	c.queueLength++
-	return symbol
-}
-
-// reserveQueue must precede each MCU.
-func (c *rangeCoder) reserveQueue() {
-	if c.queueLength > maxQueueLength/2 {
-		c.encodeQueue()
-	}
-}
-
-// encodeQueue keeps the range in registers.
-func (c *rangeCoder) encodeQueue() {
-	low, width := c.low, c.width
-	for _, entry := range c.queue[:c.queueLength] {
-		context, symbol := int(entry/symbolCount%contextCount), entry%symbolCount
-		d := &c.distributions[context]
-		if d.remaining == 0 {
-			c.rebuildDistribution(context)
-		}
-		start, frequency := d.useSymbol(symbol)
-		unit := width >> frequencyBits
-		offset := unit * uint64(start)
-		low, width = low+offset, unit*uint64(frequency)
-		if low < offset {
+	symbol %= symbolCount
+	d.counts[symbol] += countIncrement
+	start, frequency := d.getRange(symbol)
+	offset := unit * uint64(start)
+	c.width = unit * uint64(frequency)
+	if c.isDecoding {
+		c.low -= offset
+	} else {
+		c.low += offset
+		if c.low < offset {
 			c.propagateCarry()
 		}
-		if width < 1<<32 {
-			c.symbolOutput = binary.BigEndian.AppendUint32(c.symbolOutput, uint32(low>>32))
-			low, width = low<<32, width<<32
-		}
 	}
-	c.low, c.width, c.queueLength = low, width, 0
+	if c.width < 1<<32 {
+		c.shiftWord()
+	}
+	return symbol
 }
 
 func (c *rangeCoder) propagateCarry() {
@@ -165,20 +135,14 @@ func (c *rangeCoder) propagateCarry() {
 	}
 }
 
-func (c *rangeCoder) decodeSymbol(context int) uint32 {
-	d := &c.distributions[uint(context)%contextCount]
-	if d.remaining == 0 {
-		c.rebuildDistribution(context)
+func (c *rangeCoder) shiftWord() {
+	c.width <<= 32
+	if c.isDecoding {
+		c.low = c.low<<32 | uint64(c.symbolInput.readBits(32))
+		return
 	}
-	low, unit := c.low, c.width>>frequencyBits
-	symbol := d.findSymbol(low/unit) % symbolCount
-	start, frequency := d.useSymbol(symbol)
-	low, width := low-unit*uint64(start), unit*uint64(frequency)
-	if width < 1<<32 {
-		low, width = low<<32|uint64(c.symbolInput.readBits(32)), width<<32
-	}
-	c.low, c.width = low, width
-	return symbol
+	c.symbolOutput = binary.BigEndian.AppendUint32(c.symbolOutput, uint32(c.low>>32))
+	c.low <<= 32
 }
 
 func (c *rangeCoder) rebuildDistribution(context int) {
@@ -247,16 +211,12 @@ var (
 // codeNumber codes value>>shift as a token, and the rest as raw bits. The value has at most 17 bits.
 func (c *rangeCoder) codeNumber(context int, value uint32, shift uint) uint32 {
 	shift &= 15
+	token := c.codeSymbol(context, uint32(tokens.getLevel(int32(value>>shift)))) % symbolCount
+	start, bitCount := tokenStarts[token]<<shift, tokenBits[token]+shift
 	if c.isDecoding {
-		token := c.decodeSymbol(context) % symbolCount
-		value = tokenStarts[token] << shift
-		if bitCount := tokenBits[token] + shift; bitCount > 0 {
-			value += c.rawInput.readBits(bitCount)
-		}
-		return value
+		return start + c.rawInput.readBits(bitCount)
 	}
-	token := c.queueSymbol(context, uint32(tokens.getLevel(int32(value>>shift)))) % symbolCount
-	c.rawOutput.AppendBits(value-tokenStarts[token]<<shift, tokenBits[token]+shift)
+	c.rawOutput.AppendBits(value-start, bitCount)
 	return value
 }
 

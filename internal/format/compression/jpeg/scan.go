@@ -6,11 +6,8 @@ import (
 	"courier/internal/format/compression/bitstream"
 )
 
-// maxBlockBytes exceeds the codes and values of one block.
-const maxBlockBytes = 64 * 4
-
 // scanPaddingBytes exceeds the longest MCU, so that a reader's offset needs a check only after each MCU.
-const scanPaddingBytes = maxBlocksPerMCU*maxBlockBytes + 16
+const scanPaddingBytes = maxBlocksPerMCU*64*4 + 16
 
 // splitScan passes the entropy-coded data at the start of data to visit, and returns its length. A run has
 // no stuffed zeros. Its marker is the restart marker that follows it, or 0.
@@ -102,38 +99,24 @@ func (r *scanReader) convertOffset(offset uint, intervalIndex int) int {
 
 // A scanWriter reverses a scanReader.
 type scanWriter struct {
-	output      []byte // has the current interval up to position
-	position    bitstream.Writer
-	content     []byte
-	isUnstuffed bool
-	nextRestart uint8
-	previousDC  [maxComponentCount]int16
+	bitstream.Appender // the current interval
+	content            []byte
+	isUnstuffed        bool
+	nextRestart        uint8
+	previousDC         [maxComponentCount]int16
 }
 
-func (w *scanWriter) reserveBytes(sizeBytes int) {
-	if requiredBytes := w.position.Len() + sizeBytes + 8; requiredBytes > len(w.output) {
-		w.output = append(w.output, make([]byte, requiredBytes)...)
-	}
-}
-
-func (w *scanWriter) writeBits(value uint32, bitCount uint) {
-	w.reserveBytes(4)
-	w.position = w.position.WriteBits(w.output, uint64(value), bitCount)
-}
-
-func (w *scanWriter) countPaddingBits() uint { return w.position.CountPaddingBits() }
+func (w *scanWriter) countPaddingBits() uint { return -w.CountBits() % 8 }
 
 // finishInterval pads the interval, and moves it to w.content.
 func (w *scanWriter) finishInterval(padding uint32) {
-	w.writeBits(padding, w.countPaddingBits())
-	interval := w.output[:w.position.Len()]
-	w.position = bitstream.Writer{}
+	w.AppendBits(padding, w.countPaddingBits())
 	clear(w.previousDC[:])
 	if w.isUnstuffed {
-		w.content = append(w.content, interval...)
+		w.content = append(w.content, w.TakeBytes()...)
 		return
 	}
-	for run := range bytes.SplitSeq(interval, []byte{markerPrefix}) {
+	for run := range bytes.SplitSeq(w.TakeBytes(), []byte{markerPrefix}) {
 		w.content = append(append(w.content, run...), markerPrefix, 0)
 	}
 	w.content = w.content[:len(w.content)-2]
