@@ -23,9 +23,12 @@ func (t *Transport) Connect(ctx context.Context, address string) (*identity.Cert
 
 // ConnectLink is Connect with limits, in addition to those that are configured for the address.
 func (t *Transport) ConnectLink(ctx context.Context, options link.Options) (*identity.Certificate, error) {
-	l, err := t.options.Links.SelectLink(options), t.options.Links.CheckDial(options.Address)
-	if l != nil {
-		err = l.CheckDial()
+	var err error
+	l := t.options.Links.SelectLink(options)
+	for _, payer := range []*link.Link{l, t.options.Links.FindRoute(options.Address)} {
+		if payer != nil && err == nil {
+			err = payer.CheckDial()
+		}
 	}
 	var conn *Conn
 	if err == nil {
@@ -80,6 +83,8 @@ func (t *Transport) requestContact(ctx context.Context, conn *Conn, dialCode uin
 		return err
 	} else if budgetErr != nil {
 		return budgetErr
+	} else if conn.Session == nil {
+		t.options.Links.ForgetRoute(conn.dialedAddress)
 	}
 	admitted := &contact{conn: conn, instance: reply.Instance, isExplicit: dialCode == dialExplicit}
 	if err := t.contacts.admit(t.lifetime, admitted); err != nil {

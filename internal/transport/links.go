@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -42,10 +43,14 @@ func (t *Transport) dialLink(ctx context.Context, l *link.Link) {
 
 // dialOnce starts a contact with the node at address. l is nil unless the caller knows that address is a link.
 func (t *Transport) dialOnce(ctx context.Context, address string, l *link.Link, dialCode uint8) (*Conn, error) {
+	payer := cmp.Or(t.options.Links.FindRoute(address), l)
+	if payer != nil {
+		defer payer.BeginDial()()
+	}
 	conn, err := dialSocket(ctx, address, connectTimeout)
 	if err != nil {
-		if l != nil {
-			l.NoteFailedDial(estimateDialBytes(address, err))
+		if payer != nil {
+			payer.NoteFailedDial(estimateDialBytes(address, err))
 		}
 		return nil, err
 	}
@@ -53,8 +58,8 @@ func (t *Transport) dialOnce(ctx context.Context, address string, l *link.Link, 
 	if err = t.authenticatePeer(ctx, conn); err == nil {
 		err = t.requestContact(ctx, conn, dialCode)
 	}
-	if err != nil && conn.link != nil && conn.Session == nil {
-		conn.link.NoteFailedDial(conn.meter.getTotalBytes())
+	if payer = cmp.Or(payer, conn.link); err != nil && payer != nil && conn.Session == nil {
+		payer.NoteFailedDial(conn.meter.getTotalBytes())
 	}
 	return conn, err
 }

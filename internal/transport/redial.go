@@ -11,6 +11,7 @@ import (
 
 	"courier/internal/identity"
 	"courier/internal/storage/concurrency"
+	"courier/internal/transport/link"
 )
 
 const (
@@ -66,16 +67,21 @@ func (t *Transport) redialAddress(ctx context.Context, address string) {
 	defer cancel()
 	r := &redialer{transport: t, address: address}
 	backoff := concurrency.Backoff{Min: minRedialInterval, Max: maxRedialInterval}
+	attempt := func(timeout time.Duration, route *link.Link) {
+		if err := r.attemptContact(ctx, timeout, route); errors.Is(err, errSelf) { // one peer list can serve a whole fleet
+			cancel()
+		} else if err != nil {
+			t.failures.report("outgoing connection failed", address, err)
+		}
+	}
 	for {
-		if timeout, isDue := r.beginAttempt(time.Now()); isDue {
-			attempts.Go(func() {
-				err := r.attemptContact(ctx, timeout)
-				if errors.Is(err, errSelf) { // one peer list can serve a whole fleet
-					cancel()
-				} else if err != nil {
-					t.failures.report("outgoing connection failed", address, err)
-				}
-			})
+		// The owner of a link dials it, so the reserve is not spent here.
+		if route := t.options.Links.FindRoute(address); route == nil || route.HasRoomForFiles() {
+			if timeout, isDue := r.beginAttempt(time.Now()); isDue && route != nil {
+				attempt(timeout, route) // Attempts that cost a budget do not overlap.
+			} else if isDue {
+				attempts.Go(func() { attempt(timeout, nil) })
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -132,10 +138,14 @@ func (r *redialer) isHandshakeProgressing(now time.Time) bool {
 }
 
 // attemptContact dials the address, and starts a contact with the node that answers unless another connection
-// has done so.
-func (r *redialer) attemptContact(ctx context.Context, timeout time.Duration) error {
+// has done so. route is nil unless the address is known to lead over that link.
+func (r *redialer) attemptContact(ctx context.Context, timeout time.Duration, route *link.Link) error {
 	t := r.transport
+	if route != nil {
+		defer route.BeginDial()()
+	}
 	conn, err := dialSocket(ctx, r.address, timeout)
+	defer r.chargeAttempt(route, conn, err)
 	if !r.beginHandshake(conn, timeout, err) {
 		return err
 	}
@@ -145,8 +155,7 @@ func (r *redialer) attemptContact(ctx context.Context, timeout time.Duration) er
 	}
 	r.noteAnswer(conn)
 	if t.matchLink(ctx, conn); conn.link != nil {
-		r.pause(linkAliasDelay)
-		conn.link.Spend(conn.meter.getTotalBytes())
+		conn.link.NoteAlias(r.address)
 		return conn.Close()
 	}
 	if !t.contacts.claimPeer(conn) {
@@ -156,6 +165,23 @@ func (r *redialer) attemptContact(ctx context.Context, timeout time.Duration) er
 	err = t.requestContact(ctx, conn, dialAutomatic)
 	r.pause(conn.redialDelay)
 	return err
+}
+
+// chargeAttempt counts an attempt that has taken a link without a session, and then pauses. conn is nil after dialErr.
+func (r *redialer) chargeAttempt(route *link.Link, conn *Conn, dialErr error) {
+	switch {
+	case conn != nil && conn.Session != nil:
+	case conn != nil && conn.link != nil:
+		conn.link.Spend(conn.meter.getTotalBytes())
+		r.pause(linkAliasDelay)
+	case route == nil || r.transport.options.Links.FindRoute(r.address) == nil:
+	case conn != nil:
+		route.Spend(conn.meter.getTotalBytes())
+		r.pause(route.GetRedialDelay())
+	default:
+		route.Spend(estimateDialBytes(r.address, dialErr))
+		r.pause(route.GetRedialDelay())
+	}
 }
 
 func (r *redialer) pause(duration time.Duration) {

@@ -44,6 +44,8 @@ type accountState struct {
 	Peer     fleet.NodeID `json:"peer,omitempty"`
 	PeerName string       `json:"peer_name,omitempty"`
 	Hosts    []netip.Addr `json:"hosts,omitempty"`
+	// DialedAddresses have led this node over the link, newest last. They are in lower case.
+	DialedAddresses []string `json:"dialed_addresses,omitempty"`
 
 	Slots []slot `json:"slots"` // oldest first
 	// LeaseBytes may have been spent since SavedAt, which is a runtime. They count as spent after a crash.
@@ -69,6 +71,8 @@ type account struct {
 	// saveMutex orders the writes of the file. Readers do not wait for them.
 	saveMutex    sync.Mutex
 	sessionCount atomic.Int32
+	// dialBytes may be spent by the handshakes in progress, which are counted only when they end.
+	dialBytes atomic.Int64
 
 	mutex        sync.Mutex
 	state        accountState
@@ -102,7 +106,14 @@ func (a *account) spend(limits Limits, totalBytes, hintBytes int64) {
 	a.mutex.Lock()
 	a.state.addBytes(a.getTime(), totalBytes, hintBytes)
 	a.unsavedBytes += totalBytes
-	needsLease := limits.MaxBytesPerDay > 0 && a.unsavedBytes > a.state.LeaseBytes
+	a.mutex.Unlock()
+	a.extendLease(limits)
+}
+
+// extendLease saves the account unless its lease covers what is unsaved and the dials in progress.
+func (a *account) extendLease(limits Limits) {
+	a.mutex.Lock()
+	needsLease := limits.MaxBytesPerDay > 0 && a.unsavedBytes+a.dialBytes.Load() > a.state.LeaseBytes
 	a.mutex.Unlock()
 	if needsLease {
 		a.save(max(limits.MaxBytesPerDay/leasesPerBudget, contactBytes/2))
@@ -115,9 +126,9 @@ func (a *account) save(leaseBytes int64) {
 	a.saveMutex.Lock()
 	defer a.saveMutex.Unlock()
 	a.mutex.Lock()
-	a.state.LeaseBytes, a.state.SavedAt, a.unsavedBytes = leaseBytes, a.set.readClock().Runtime, 0
+	a.state.LeaseBytes, a.state.SavedAt, a.unsavedBytes = max(leaseBytes, a.dialBytes.Load()), a.set.readClock().Runtime, 0
 	state := a.state
-	state.Slots, state.Hosts = slices.Clone(state.Slots), slices.Clone(state.Hosts)
+	state.Slots, state.Hosts, state.DialedAddresses = slices.Clone(state.Slots), slices.Clone(state.Hosts), slices.Clone(state.DialedAddresses)
 	a.mutex.Unlock()
 	err := a.set.writeFile(a.name, accountFormat, state)
 	a.mutex.Lock()
@@ -208,11 +219,11 @@ func (a *account) notePeer(peer Peer, limits Limits, terms Terms) {
 	s.DebtBytes, s.DebtEnd = max(terms.usedBytes-a.getUsageLocked().totalBytes, 0), s.PeerClockAt+day
 }
 
-// getState returns a copy without the slots.
+// getState returns a copy without the slots and the dialed addresses.
 func (a *account) getState() accountState {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	state := a.state
-	state.Slots, state.Hosts = nil, slices.Clone(state.Hosts)
+	state.Slots, state.DialedAddresses, state.Hosts = nil, nil, slices.Clone(state.Hosts)
 	return state
 }

@@ -25,6 +25,8 @@ const (
 
 	// contactBytes is about the least that a contact costs: a handshake, two hellos, an ack and a health report.
 	contactBytes = 8_000
+	// handshakeBytes is about the most that a dial costs before its session begins.
+	handshakeBytes = 6_000
 	// MinBytesPerDay is the smallest budget.
 	MinBytesPerDay = 20_000
 	// unlimitedBytes is what remains without a budget. Sums of it do not overflow.

@@ -59,7 +59,7 @@ func (l *Link) IsDialDue() bool {
 	if l.CheckDial() != nil {
 		return false
 	}
-	now, spacing, hasRoom := l.account.set.uptime.Uptime(), l.account.computeDialSpacing(l.Limits), l.hasRoomForFiles()
+	now, spacing, hasRoom := l.account.set.uptime.Uptime(), l.account.computeDialSpacing(l.Limits), l.HasRoomForFiles()
 	s := l.schedule
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -72,7 +72,8 @@ func (l *Link) IsDialDue() bool {
 	return now >= s.lastStart+max(l.DialInterval, spacing) || s.isDialRequested && hasRoom
 }
 
-func (l *Link) hasRoomForFiles() bool {
+// HasRoomForFiles reports whether a contact and a small file fit without the reserve.
+func (l *Link) HasRoomForFiles() bool {
 	return l.account.getRemainingBytes(l.Limits)-l.getReserveBytes() >= 2*contactBytes
 }
 
@@ -81,6 +82,14 @@ func (l *Link) RequestUrgentDial() {
 	l.schedule.mutex.Lock()
 	defer l.schedule.mutex.Unlock()
 	l.schedule.isDialRequested = l.MinPriority.Permits(manifest.PriorityUrgent)
+}
+
+// BeginDial must precede each dial, so that its handshake counts even if the process ends during it. The caller
+// must call endDial once the handshake has been charged.
+func (l *Link) BeginDial() (endDial func()) {
+	l.account.dialBytes.Add(handshakeBytes)
+	l.account.extendLease(l.Limits)
+	return func() { l.account.dialBytes.Add(-handshakeBytes) }
 }
 
 // NoteFailedDial counts an attempt that has not led to a session.

@@ -2,6 +2,7 @@ package link
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,6 +52,9 @@ func (s *Set) Begin(own *Link, peer Peer, peerTerms Terms) *Session {
 	}
 	session.account.sessionCount.Add(1)
 	session.account.notePeer(peer, session.Limits, peerTerms)
+	if peer.DialedAddress != "" && (own == nil || !strings.EqualFold(own.Address, peer.DialedAddress)) {
+		s.recordRoute(peer.DialedAddress, session.account)
+	}
 	session.bytesAtStart = session.account.getUsage().totalBytes
 	return session
 }

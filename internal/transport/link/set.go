@@ -37,13 +37,18 @@ type Set struct {
 	clockMutex   sync.Mutex
 	isClockSaved bool
 
+	spareMutex sync.Mutex
+	hasSpare   bool
+
 	mutex    sync.Mutex
 	accounts map[string]*account
+	// accountByAddress indexes [accountState.DialedAddresses].
+	accountByAddress map[string]*account
 }
 
 // Open reads the accounts in directory, which need not exist. An error names damaged ones, and leaves the set usable.
 func Open(fileSystem vfs.FS, directory string, uptime clock.Source, configured []Options) (*Set, error) {
-	s := &Set{fs: fileSystem, directory: directory, uptime: uptime, accounts: map[string]*account{}}
+	s := &Set{fs: fileSystem, directory: directory, uptime: uptime, accounts: map[string]*account{}, accountByAddress: map[string]*account{}}
 	err := s.load()
 	for _, options := range configured {
 		s.links = append(s.links, s.newLink(options))
@@ -116,22 +121,8 @@ func (s *Set) SelectLink(options Options) *Link {
 	return l.Tighten(options)
 }
 
-// CheckDial returns an error that wraps [ErrBudgetExhausted] if address is that of a peer whose own link
-// has no room for a contact. The handshake alone would exceed it.
-func (s *Set) CheckDial(address string) error {
-	if s == nil {
-		return nil
-	}
-	for _, a := range s.listAccounts() {
-		if state := a.getState(); state.IsGuest && strings.EqualFold(state.Address, address) {
-			return a.checkRoom(state.Limits)
-		}
-	}
-	return nil
-}
-
 func (a *account) checkRoom(limits Limits) error {
-	if delay := a.measureRefillDelay(limits, contactBytes); delay > 0 {
+	if delay := a.measureRefillDelay(limits, contactBytes+a.dialBytes.Load()); delay > 0 {
 		return fmt.Errorf("%w for %s", ErrBudgetExhausted, delay.Round(time.Minute))
 	}
 	return nil
@@ -151,6 +142,11 @@ func (s *Set) ExceedsBudgets(priority manifest.Priority, payloadBytes int64) (ex
 		}
 	}
 	return exceeds
+}
+
+// CarriesUrgentFiles reports whether one of the links of [Set.ListStatuses] permits them.
+func (s *Set) CarriesUrgentFiles() bool {
+	return slices.ContainsFunc(s.ListStatuses(), func(status Status) bool { return status.MinPriority.Permits(manifest.PriorityUrgent) })
 }
 
 // Peer is the authenticated node at the other end of a connection.

@@ -1,6 +1,7 @@
 package link
 
 import (
+	cryptorand "crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,9 @@ const (
 	accountFormat statefile.Format = "courier link account 1"
 	clockFormat   statefile.Format = "courier link clock 1"
 	clockName                      = "clock"
+	spareName                      = "spare"
+
+	minSpareBytes, maxSpareBytes = 4 << 10, 64 << 10
 
 	// SaveInterval separates the calls of [Set.Save]. It is the most that a power cut delays the refill of a budget.
 	SaveInterval = time.Hour
@@ -34,7 +38,28 @@ func (s *Set) writeFile(name string, format statefile.Format, value any) error {
 		err = vfs.MkdirAllSynced(s.fs, s.directory, 0o700)
 	}
 	if err == nil {
-		err = format.Write(s.fs, filepath.Join(s.directory, name), body)
+		err = s.writeWithSpare(func() error { return format.Write(s.fs, filepath.Join(s.directory, name), body) })
+	}
+	return err
+}
+
+// writeWithSpare calls write, which replaces a file. If the disk is full, it lends it the space of the spare file, and
+// takes that of the replaced one in return. Otherwise each restart on a full disk would forget a handshake.
+func (s *Set) writeWithSpare(write func() error) error {
+	s.spareMutex.Lock()
+	defer s.spareMutex.Unlock()
+	path, err := filepath.Join(s.directory, spareName), write()
+	if vfs.IsNoSpace(err) && s.fs.Remove(path) == nil {
+		s.hasSpare, err = false, write()
+	}
+	if !s.hasSpare {
+		// The first files of a link replace none, so a smaller spare must do then.
+		content := make([]byte, maxSpareBytes)
+		_, _ = cryptorand.Read(content) // It never fails. A file system may compress zeros.
+		for sizeBytes := maxSpareBytes; sizeBytes >= minSpareBytes && !s.hasSpare; sizeBytes /= 2 {
+			info, statErr := s.fs.Stat(path)
+			s.hasSpare = statErr == nil && info.Size() >= int64(sizeBytes) || vfs.WriteFileAtomic(s.fs, path, content[:sizeBytes], 0o600) == nil
+		}
 	}
 	return err
 }
@@ -59,7 +84,7 @@ func (s *Set) load() error {
 	}
 	for _, entry := range entries {
 		name := entry.Name()
-		if name == clockName || strings.HasSuffix(name, vfs.TemporarySuffix) {
+		if name == clockName || name == spareName || strings.HasSuffix(name, vfs.TemporarySuffix) {
 			continue
 		}
 		a := &account{set: s, name: name}
@@ -69,6 +94,9 @@ func (s *Set) load() error {
 		}
 		saved.Runtime = max(saved.Runtime, a.state.SavedAt)
 		s.accounts[name] = a
+		for _, address := range a.state.DialedAddresses {
+			s.accountByAddress[address] = a
+		}
 	}
 	for _, a := range s.accounts {
 		if a.unsavedBytes, a.state.LeaseBytes = a.state.LeaseBytes, 0; a.unsavedBytes > 0 {
