@@ -2,9 +2,11 @@ package config
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"courier/internal/scheduler"
 	"courier/internal/transport/link"
@@ -65,6 +67,9 @@ func validateLinks(links []Link) error {
 			return newKeyError(key, "address is required")
 		} else if err := validateAddress(key+".address", l.Address, 1); err != nil {
 			return err
+		}
+		if host, _, _ := net.SplitHostPort(l.Address); host == "" || strings.ContainsFunc(host, unicode.IsSpace) {
+			return newKeyError(key+".address", "invalid address %q: expected HOST:PORT with a host and without spaces", l.Address)
 		}
 		if slices.ContainsFunc(links[:index], func(other Link) bool { return strings.EqualFold(other.Address, l.Address) }) {
 			return newKeyError(key+".address", "another link has the address %q", l.Address)

@@ -33,6 +33,8 @@ func TestInvalidLinkIsRefusedWithItsLine(t *testing.T) {
 	for lines, expected := range map[string]string{
 		"min_priority = 'urgent'":                    "address is required",
 		"address = 'base'":                           "courier.toml:7: link[1].address",
+		"address = ' base:7420'":                     "without spaces",
+		"address = ':7420'":                          "with a host",
 		"address = 'BASE.example.org:7420'":          "another link",
 		"address = 'a:1'\nmin_priority = 'high'":     "expected bulk, normal, urgent or none",
 		"address = 'a:1'\nmin_priority = 2":          "courier.toml:8",
