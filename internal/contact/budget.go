@@ -33,7 +33,7 @@ type fileBudget struct {
 func (c *Contact) describePeer() scheduler.Peer {
 	peer := scheduler.Peer{ID: c.peer.ID, Role: c.peer.Role, Kind: c.peer.Kind}
 	if c.isLimited() {
-		peer.Limit = &scheduler.LinkLimit{MinPriority: c.options.Link.MinPriority, CanAfford: c.canAffordFile}
+		peer.Limit = &scheduler.LinkLimit{MinPriority: c.options.Link.MinPriority, CanAfford: c.canAffordFile, HasRoom: c.hasRoomForFile}
 	}
 	return peer
 }
@@ -76,6 +76,11 @@ func (c *Contact) fitsBudget(header manifest.Header, indexes piece.IndexSet, cou
 	return neededBytes <= c.getFileBytes()
 }
 
+// hasRoomForFile implements [scheduler.LinkLimit.HasRoom]. Any goroutine may call it.
+func (c *Contact) hasRoomForFile() bool {
+	return link.EstimateTransferBytes(0)+c.options.Link.GetUrgentBytes() <= c.options.Link.GetFileBytes()
+}
+
 // canAffordPieces takes the node's mutex.
 func (c *Contact) canAffordPieces(header manifest.Header, indexes piece.IndexSet, count int) bool {
 	if !c.isLimited() {
@@ -97,7 +102,7 @@ func (c *Contact) canAffordFile(header manifest.Header, indexes piece.IndexSet, 
 }
 
 // limitRequest returns ranges, or nothing if the budget lacks room for them. A sender that keeps to the terms never
-// causes that, because it leaves the whole reserve and counts overhead.
+// causes that, because it leaves the whole reserve and counts overhead. One of [Version2] knows no terms, so its rule is applied here.
 func (c *Contact) limitRequest(header manifest.Header, admitted piece.IndexSet, ranges []piece.Range) (piece.IndexSet, []piece.Range) {
 	if !c.isLimited() || len(ranges) == 0 {
 		return admitted, ranges
@@ -111,7 +116,19 @@ func (c *Contact) limitRequest(header manifest.Header, admitted piece.IndexSet, 
 	if r := &c.receiver; r.expectsPayload() {
 		neededBytes += max(r.pendingBytes-(c.payload.byteCount.Load()-r.payloadBytesAtRequestStart), 0)
 	}
-	if neededBytes <= c.options.Link.GetOverdraftBytes() {
+	roomBytes := c.options.Link.GetOverdraftBytes()
+	if c.options.Version == Version2 {
+		neededBytes, roomBytes = link.EstimateTransferBytes(neededBytes), c.options.Link.GetFileBytes()
+		for _, offer := range c.receiver.offers {
+			if offer.requestedBytes > 0 {
+				neededBytes += link.EstimateTransferBytes(0)
+			}
+		}
+		if isUrgent := header.Priority == manifest.PriorityUrgent || header.ID.IsPush() && isSmallPush(header); !isUrgent {
+			roomBytes -= c.options.Link.GetUrgentBytes()
+		}
+	}
+	if neededBytes <= roomBytes {
 		return admitted, ranges
 	}
 	c.node.WithState(func(*node.State) { c.plan.Release(header, admitted) })

@@ -44,7 +44,7 @@ func (d *daemon) openLinks() {
 		d.Logger.Warn("the count of a link starts again", "error", err)
 	}
 	d.links.set = set
-	d.node.WithState(func(s *node.State) { s.Scheduler.SetBudgetCheck(set.ExceedsBudgets) })
+	d.node.WithState(func(s *node.State) { s.Scheduler.SetLinks(set) })
 }
 
 // runLinks saves the accounts periodically, and has the links dialed when an urgent file arrives, until ctx ends.

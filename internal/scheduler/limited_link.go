@@ -53,6 +53,22 @@ type LinkLimit struct {
 	MinPriority MinPriority
 	// CanAfford, unless nil, reports whether the link's budget covers count of the pieces with these indexes.
 	CanAfford func(header manifest.Header, indexes piece.IndexSet, count int) bool
+	// HasRoom, unless nil, reports whether the budget covers a small file that is not urgent.
+	HasRoom func() bool
+}
+
+// ListIgnoredPriorities returns the priorities of the new files that no open contact would carry. Without a contact it returns none.
+func (s *Scheduler) ListIgnoredPriorities() (ignored []manifest.Priority) {
+	for _, priority := range []manifest.Priority{manifest.PriorityBulk, manifest.PriorityNormal, manifest.PriorityUrgent} {
+		isCarrier := func(c *Contact) bool {
+			limit := c.peer.Limit
+			return limit == nil || limit.MinPriority.Permits(priority) && (priority == manifest.PriorityUrgent || limit.HasRoom == nil || limit.HasRoom())
+		}
+		if len(s.contacts) > 0 && !slices.ContainsFunc(s.contacts, isCarrier) {
+			ignored = append(ignored, priority)
+		}
+	}
+	return ignored
 }
 
 // isLimited reports whether the contact has a [LinkLimit].
@@ -92,15 +108,24 @@ func rankLimited(c *Contact, f *File, demand Demand) (Proposal, bool) {
 	return proposal, true
 }
 
-// SetBudgetCheck lets [Scheduler.ExceedsLinkBudget] ask the node's links. exceeds must be fast.
-func (s *Scheduler) SetBudgetCheck(exceeds func(priority manifest.Priority, payloadBytes int64) bool) {
-	s.exceedsLinkBudget = exceeds
+// Links is what the scheduler asks of the node's links. The methods must be fast.
+type Links interface {
+	// ExceedsBudgets reports whether a link would carry a file, but none has the budget for its payload.
+	ExceedsBudgets(priority manifest.Priority, payloadBytes int64) bool
+	// CarriesUrgentFiles reports whether a link that is in use permits them.
+	CarriesUrgentFiles() bool
 }
+
+// SetLinks must be called if the node may have links.
+func (s *Scheduler) SetLinks(links Links) { s.links = links }
+
+// HasUrgentLink is [Links.CarriesUrgentFiles].
+func (s *Scheduler) HasUrgentLink() bool { return s.links != nil && s.links.CarriesUrgentFiles() }
 
 // ExceedsLinkBudget reports whether a link would carry a file of the inventory if it had the budget.
 func (s *Scheduler) ExceedsLinkBudget(id manifest.FileID) bool {
 	f := s.inventory.find(id)
-	return f != nil && s.exceedsLinkBudget != nil && s.exceedsLinkBudget(s.GetPriority(f), f.SizeBytes) && !s.IsOnLimitedLink(id)
+	return f != nil && s.links != nil && s.links.ExceedsBudgets(s.GetPriority(f), f.SizeBytes) && !s.IsOnLimitedLink(id)
 }
 
 // IsOnLimitedLink reports whether a contact with a [LinkLimit] is transferring a file.

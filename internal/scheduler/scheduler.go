@@ -48,8 +48,8 @@ type Scheduler struct {
 	directiveCount     int
 	urgentArrivalCount int
 
-	// exceedsLinkBudget is nil until SetBudgetCheck.
-	exceedsLinkBudget func(manifest.Priority, int64) bool
+	// links is nil until SetLinks.
+	links Links
 
 	contacts []*Contact
 	arbiter  *turns.Arbiter

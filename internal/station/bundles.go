@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/node"
 	"courier/internal/scheduler/bundling"
 	"courier/internal/station/store"
@@ -20,13 +21,14 @@ const (
 	operationCloseBundles = "close bundles"
 )
 
-// updateBundling gives the store the present conditions, and reports whether a contact is open. A station that has not
+// updateBundling gives the store the present conditions, and describes the open contacts. A station that has not
 // heard of its base counts on the order of upgrades. If the base then turns out to be older, the members travel alone.
-func (s *Service) updateBundling(ctx context.Context) (isConnected bool) {
+func (s *Service) updateBundling(ctx context.Context) (contact bundling.Contact) {
 	conditions := store.Bundling{Policy: bundling.NewPolicy(), IsOnTrial: s.IsOnTrial != nil && s.IsOnTrial()}
 	if s.BundlingPolicy != nil {
 		conditions.Policy = *s.BundlingPolicy
 	}
+	var isConnected bool
 	s.Node.WithState(func(state *node.State) {
 		state.Scheduler.SetTime(state.Now())
 		for id, profile := range state.Ledger.Profiles() {
@@ -38,22 +40,34 @@ func (s *Service) updateBundling(ctx context.Context) (isConnected bool) {
 		conditions.Policy = conditions.LimitToContacts(state.Scheduler.Visits())
 		health := state.Ledger.GetHealth(state.Scheduler.BaseID())
 		conditions.IsBaseIncapable = health != nil && !health.SupportsBundles()
-		isConnected = state.Scheduler.HasContacts()
+		conditions.HasUrgentLink, isConnected = state.Scheduler.HasUrgentLink(), state.Scheduler.HasContacts()
+		contact = bundling.Contact{IsOpen: state.Scheduler.CountContacts() > 0, IgnoredPriorities: state.Scheduler.ListIgnoredPriorities()}
 	})
 	if !s.hasFirstKey() {
 		conditions.Rejected, conditions.MayLackRevocation = s.listRejectedMembers(ctx), s.mayLackRevocation(isConnected)
 	}
 	s.store.SetBundling(conditions)
-	return isConnected
+	return contact
+}
+
+// hasAwaitedMembers reports whether members wait for a bundle, other than those that no open contact would carry.
+func (s *Service) hasAwaitedMembers() bool {
+	if !s.store.HasWaitingMembers() {
+		return false
+	}
+	var ignored []manifest.Priority
+	s.Node.WithState(func(state *node.State) { ignored = state.Scheduler.ListIgnoredPriorities() })
+	return s.store.HasWaitingMembers(ignored...)
 }
 
 // closeBundles applies the bundling rule, and reports whether members still wait during a contact.
 func (s *Service) closeBundles(ctx context.Context, isContactStarting bool) (isAwaited bool) {
-	contact := bundling.Contact{IsOpen: s.updateBundling(context.WithoutCancel(ctx)), IsStarting: isContactStarting}
-	hadWaiting := s.store.HasWaitingMembers()
+	contact := s.updateBundling(context.WithoutCancel(ctx))
+	contact.IsStarting = isContactStarting
+	hadWaiting := s.store.HasWaitingMembers(contact.IgnoredPriorities...)
 	err := s.store.CloseBundles(ctx, contact)
 	s.Node.ReportResult(operationCloseBundles, err)
-	hasWaiting := s.store.HasWaitingMembers()
+	hasWaiting := s.store.HasWaitingMembers(contact.IgnoredPriorities...)
 	if hadWaiting && !hasWaiting { // A contact may now be done.
 		s.Node.WithState(func(state *node.State) { state.NotifyChange() })
 	}

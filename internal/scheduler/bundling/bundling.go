@@ -111,6 +111,8 @@ func (p Policy) HasRoom(bundle Queue, payloadBytes int64) bool {
 type Contact struct {
 	// IsOpen reports that a peer could take a bundle now, and IsStarting that it has just arrived.
 	IsOpen, IsStarting bool
+	// IgnoredPriorities are those for which IsOpen does not hold, because only limited links are connected.
+	IgnoredPriorities []manifest.Priority
 }
 
 // IsDue reports whether a bundle of the members in waiting closes now. sinceLastClose is the time since the previous
@@ -121,5 +123,6 @@ func (p Policy) IsDue(class Class, waiting Queue, contact Contact, sinceLastClos
 		interval = p.MinUrgentInterval
 	}
 	isFull := waiting.MemberCount >= p.MaxMemberCount || waiting.PayloadBytes >= p.MaxBundleBytes
-	return waiting.MemberCount > 0 && (isFull || contact.IsStarting || contact.IsOpen && sinceLastClose >= interval)
+	isAwaited := contact.IsOpen && !slices.Contains(contact.IgnoredPriorities, class.Priority)
+	return waiting.MemberCount > 0 && (isFull || contact.IsStarting || isAwaited && sinceLastClose >= interval)
 }

@@ -34,6 +34,9 @@ type Bundling struct {
 	IsBaseIncapable bool
 	// IsOnTrial reports that the node may yet return to its previous binary, which may know no bundles.
 	IsOnTrial bool
+	// HasUrgentLink makes urgent and expedited files travel alone, up to maxOptionalSources. A link takes a bundle only as a
+	// whole, so one would have them share the budget with files that are too large or not eligible.
+	HasUrgentLink bool
 	// Rejected has, by bundle, the members that are beyond the cut-off of the revoked key that has signed it. The present
 	// key signs them only after [Station.ApproveMembers]. The zero ID has the members that a revoked key has only accepted.
 	Rejected map[manifest.FileID]custody.IDSet
@@ -92,6 +95,9 @@ func (s *Station) isMember(a *acceptance) bool {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if conditions.HasUrgentLink && a.Priority == manifest.PriorityUrgent && s.sources.Len() < maxOptionalSources {
+		return false
+	}
 	return conditions.IsMember(a.info.Size(), s.totals.fileCount)
 }
 
@@ -307,10 +313,11 @@ func (s *Station) CloseBundles(ctx context.Context, contact bundling.Contact) er
 	return err
 }
 
-// HasWaitingMembers reports whether some files need a call of [Station.CloseBundles] before they can travel.
-func (s *Station) HasWaitingMembers() bool {
+// HasWaitingMembers reports whether some files need a call of [Station.CloseBundles] before they can travel. It skips
+// those of the ignored priorities.
+func (s *Station) HasWaitingMembers(ignored ...manifest.Priority) bool {
 	conditions := s.members.bundling.Load()
-	return conditions != nil && s.backlog.HasClosable(conditions.Policy)
+	return conditions != nil && s.backlog.HasClosable(conditions.Policy, ignored...)
 }
 
 // GetWaitingIDs is [backlog.Backlog.GetWaitingIDs].
@@ -348,10 +355,10 @@ func (s *Station) MatchMembers(ctx context.Context, ids custody.IDSet, filter hi
 	return matched.Build(), err
 }
 
-// ExpediteMembers lets the members among ids travel alone if they are few, and returns the bundles that carry the others.
+// ExpediteMembers lets the members among ids travel alone if they are few or a link may carry them, and returns the bundles that carry the others.
 func (s *Station) ExpediteMembers(ids custody.IDSet) (bundleIDs []manifest.FileID, err error) {
 	conditions := s.members.bundling.Load()
-	if ids = ids.Intersect(s.backlog.GetPendingIDs()).Subtract(s.backlog.GetHeldIDs()); conditions != nil && ids.Len() <= int64(conditions.MaxSingleCount) {
+	if ids = ids.Intersect(s.backlog.GetPendingIDs()).Subtract(s.backlog.GetHeldIDs()); conditions != nil && (conditions.HasUrgentLink || ids.Len() <= int64(conditions.MaxSingleCount)) {
 		err = s.backlog.Unbundle(ids, s.countOptionalRoom())
 	}
 	if ids = ids.Intersect(s.backlog.GetPendingIDs()); ids.IsEmpty() {

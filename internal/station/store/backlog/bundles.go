@@ -153,11 +153,11 @@ func (b *Backlog) selectClosable(class bundling.Class, policy bundling.Policy) c
 }
 
 // HasClosable reports whether the start of a contact would close a bundle.
-func (b *Backlog) HasClosable(policy bundling.Policy) bool {
+func (b *Backlog) HasClosable(policy bundling.Policy, ignored ...manifest.Priority) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for class := range b.waiting {
-		if !b.selectClosable(class, policy).IsEmpty() {
+		if !slices.Contains(ignored, class.Priority) && !b.selectClosable(class, policy).IsEmpty() {
 			return true
 		}
 	}
