@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -185,4 +186,70 @@ func TestCompactionFreesAPartlySettledSpool(t *testing.T) {
 	requireNoError(t, checkRebuild(f.Station, results[2].ID, 9, generateContent("c", sizeBytes)))
 	f.acknowledgeFiles(results[2])
 	f.requireEmptyStore()
+}
+
+func TestUnreadableIndexIsRebuilt(t *testing.T) {
+	f := newFixture(t)
+	result := f.acceptContent("a", generateContent("a", 1000))
+	var isReplaced atomic.Bool
+	f.hook = func(op vfs.Op, path string) error {
+		if op == vfs.OpRename {
+			isReplaced.Store(true)
+		} else if op == vfs.OpRead && path == indexPath && !isReplaced.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}
+	f.restartStation()
+	f.requireState(result.ID, fleet.FileAccepted)
+}
+
+func TestRevertToALostVersionRestoresItAndTakesThePath(t *testing.T) {
+	f := newFixture(t)
+	content := generateContent("older", spool.PageBytes)
+	older := f.acceptContent("day", content)
+	paths, _ := f.listPayloadFiles(spoolSuffix)
+	requireNoError(t, f.memory.Remove(paths[0]))
+	newerRequest := newRequest("newer")
+	requireNoError(t, writeSource(f.memory, newerRequest.Path, []byte("newer")))
+	newerRequest.Path = older.Path
+	newer := f.acceptRequest(newerRequest)
+	f.restartStation()
+	f.requireState(older.ID, fleet.FileSourceLost)
+
+	reverted := f.acceptRequest(newRequest(older.Path))
+	if latest, err := f.GetLatest(older.Path); err != nil || latest.ID != reverted.ID || reverted.Version <= newer.Version {
+		t.Errorf("GetLatest = %+v, %v, expected the new version %+v", latest, err, reverted)
+	}
+	requireNoError(t, checkRebuild(f.Station, reverted.ID, 0, content))
+	requireNoError(t, checkRebuild(f.Station, older.ID, 0, content))
+}
+
+func TestAckOnAFullDiskLeavesARecordOfEachID(t *testing.T) {
+	f := newFixture(t)
+	indexed := f.acceptContent("indexed", []byte("content"))
+	f.runIdleMaintenance(1)
+	unindexed := f.acceptContent("unindexed", []byte("content"))
+	f.hook = func(op vfs.Op, _ string) error {
+		if op == vfs.OpWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	f.acknowledgeFiles(indexed, unindexed)
+	if paths, _ := f.listPayloadFiles(spoolSuffix); len(paths) != 1 {
+		t.Errorf("the spool files are %q, expected only the one that the index lacks", paths)
+	}
+	requireNoError(t, f.Close())
+	f.memory, f.hook = f.memory.Crash(nil), nil
+	f.openStation()
+	for _, accepted := range []Result{indexed, unindexed} {
+		if repeated := f.acceptRequest(newRequest(accepted.Path)); repeated.ID != accepted.ID {
+			t.Errorf("sending %q again returned ID %s, expected %s", accepted.Path, repeated.ID, accepted.ID)
+		}
+	}
+	f.acknowledgeFiles(indexed, unindexed)
+	if paths, _ := f.listPayloadFiles(spoolSuffix); len(paths) > 0 {
+		t.Errorf("with free space the spool files are %q, expected none", paths)
+	}
 }
