@@ -13,9 +13,20 @@ import (
 	"courier/internal/config"
 )
 
-const secondCopyStoresArchive = "testdata/0.3.0/stores.tar.gz"
+func getStoresArchive(version string) string { return "testdata/" + version + "/stores.tar.gz" }
 
-// The files that only the stores of 0.3.0 have, named by their state there.
+// runWithSecondCopyStores runs test on the fleet of each release that has second copies.
+func runWithSecondCopyStores(t *testing.T, test func(*testing.T, deltaFleet)) {
+	t.Parallel()
+	for _, version := range []string{"0.3.0", "0.4.0"} {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			test(t, extractFleetInPlace(t, getStoresArchive(version)))
+		})
+	}
+}
+
+// The files that only the stores of 0.3.0 and 0.4.0 have, named by their state there.
 var (
 	unarchivedFile    = pinnedFile{"unarchived.txt", 1, 50_000} // its hook is pending, and the station has a second copy
 	unarchivedSamples = pinnedFile{"unarchived.i32", 1, 40_000} // the same
@@ -56,8 +67,10 @@ func (f deltaFleet) waitForHooks(files ...pinnedFile) {
 }
 
 func TestStoresWithSecondCopiesFinishDelivery(t *testing.T) {
-	t.Parallel()
-	f := extractFleetInPlace(t, secondCopyStoresArchive)
+	runWithSecondCopyStores(t, checkDeliveryFinishes)
+}
+
+func checkDeliveryFinishes(t *testing.T, f deltaFleet) {
 	f.station.Configure(func(c *config.Config) { c.Watches[0].SettleTime = c.Watches[1].SettleTime }) // growingLog now settles
 	f.enableHook()
 	relays := []*clitest.Node{f.van.Start(), f.truck.Start(), f.drone.Start()}
@@ -101,8 +114,10 @@ func TestStoresWithSecondCopiesFinishDelivery(t *testing.T) {
 }
 
 func TestReleasedSecondCopiesReplaceLostFiles(t *testing.T) {
-	t.Parallel()
-	f := extractFleetInPlace(t, secondCopyStoresArchive)
+	runWithSecondCopyStores(t, checkLostFilesAreReplaced)
+}
+
+func checkLostFilesAreReplaced(t *testing.T, f deltaFleet) {
 	lostFiles := []pinnedFile{unarchivedFile, unarchivedSamples}
 	f.base.Start()
 	f.station.Start()
@@ -122,8 +137,10 @@ func TestReleasedSecondCopiesReplaceLostFiles(t *testing.T) {
 }
 
 func TestRelayStoresOfSecondCopyReleaseDeliverWithoutTheStation(t *testing.T) {
-	t.Parallel()
-	f := extractFleetInPlace(t, secondCopyStoresArchive)
+	runWithSecondCopyStores(t, checkDeliveryWithoutStation)
+}
+
+func checkDeliveryWithoutStation(_ *testing.T, f deltaFleet) {
 	f.enableHook()
 	f.truck.Start().Connect(f.base.Start())
 	expectedFiles := []pinnedFile{cutFile, extendedFile, usableReference, carriedVersion}

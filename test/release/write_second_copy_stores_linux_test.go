@@ -3,13 +3,14 @@ package release
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"courier/internal/cli/clitest"
 )
 
-// TestWriteSecondCopyStores stops a fleet of 0.3.0 in mid-flight and archives it.
+// TestWriteSecondCopyStores stops a fleet of 0.3.0 or later in mid-flight and archives it under its version.
 func TestWriteSecondCopyStores(t *testing.T) {
 	requireReleasedBinary(t)
 	f := openDeltaFleet(t)
@@ -44,7 +45,7 @@ func TestWriteSecondCopyStores(t *testing.T) {
 		t.Logf("%s%s", node.MustRun("status"), node.MustRun("files"))
 		node.Kill()
 	}
-	archiveDirectory(t, f.directory, secondCopyStoresArchive)
+	archiveDirectory(t, f.directory, getStoresArchive(strings.Fields(clitest.MustRun(t, "--version"))[2]))
 }
 
 // deliverUnarchivedFiles delivers three files whose hook succeeds, and then files and increments whose hook fails.
