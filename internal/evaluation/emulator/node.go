@@ -56,7 +56,7 @@ type node struct {
 	driver           driver     // of a vehicle
 	offers           offerQueue // of a station
 	instrument       instrument // of a station
-	inventorySeconds float64    // of a relay: when its pieces were last listed
+	inventorySeconds float64    // when its pieces or carriers were last listed
 	acks             ackSampler // of a station, with a speed
 }
 

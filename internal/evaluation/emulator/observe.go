@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -59,7 +60,7 @@ func convertStatus(status api.Status) audit.Status {
 	}
 }
 
-// recordState records the status of a node that is up and, if withInventory, a relay's pieces.
+// recordState records the status of a node that is up and, if withInventory, a relay's pieces or a station's carriers.
 func (n *node) recordState(ctx context.Context, withInventory bool) error {
 	if !n.isUp() {
 		return n.collectDeliveries()
@@ -72,10 +73,30 @@ func (n *node) recordState(ctx context.Context, withInventory bool) error {
 		return err
 	}
 	n.recordStatus(status)
-	if !withInventory || n.Role != scenario.RoleRelay {
-		return nil
+	switch {
+	case withInventory && n.Role == scenario.RoleRelay:
+		return n.callDaemon(ctx, "list files", n.recordInventory)
+	case withInventory && n.Role == scenario.RoleStation && status.PendingFiles > 0 && n.emulation.share == nil: // See watchAcks.
+		return n.callDaemon(ctx, "list files", n.recordCarriers)
 	}
-	return n.callDaemon(ctx, "list files", n.recordInventory)
+	return nil
+}
+
+// getCarrierID returns the ID under which relays carry file, or "" if that is its own.
+func getCarrierID(file api.File) string { return cmp.Or(file.BundleID, file.ReplacementID) }
+
+func (n *node) recordCarriers(ctx context.Context) error {
+	carriers := audit.Carriers{}
+	err := n.client.ListFiles(ctx, api.FileQuery{OmitsHistory: true}, func(file api.File) error {
+		if id := getCarrierID(file); id != "" {
+			carriers[id] = file.ID
+		}
+		return nil
+	})
+	if n.inventorySeconds = n.nowSeconds; err == nil && len(carriers) > 0 {
+		n.recordEvent(audit.Event{Carriers: carriers})
+	}
+	return err
 }
 
 func (n *node) recordInventory(ctx context.Context) error {

@@ -56,8 +56,8 @@ func (n *node) followAck(id string) {
 	n.acks.pendingIDs[id] = true
 }
 
-// watchAcks records the acks of a station's sampled files during its sessions. It runs beside the node's own
-// goroutine, which a large offer can occupy for minutes, and which reports a daemon that does not answer.
+// watchAcks records the acks of a station's sampled files, and its sampled carriers, during its sessions. It runs beside
+// the node's own goroutine, which a large offer can occupy for minutes, and which reports a daemon that does not answer.
 func (n *node) watchAcks(ctx context.Context, sessions []*session) {
 	s, deliveredCount := n.emulation.share, 0
 	ctx, cancel := context.WithDeadline(ctx, s.getHostTime(s.plan.EndSeconds))
@@ -73,16 +73,22 @@ func (n *node) watchAcks(ctx context.Context, sessions []*session) {
 		if err != nil || status.DeliveredFiles == deliveredCount {
 			continue
 		}
-		startSeconds, listedIDs := s.getSeconds(), map[string]bool{}
+		startSeconds, listedIDs, carriers := s.getSeconds(), map[string]bool{}, audit.Carriers{}
 		err = n.client.ListFiles(ctx, api.FileQuery{OmitsHistory: true}, func(file api.File) error {
 			if s.isSampled(file.ID) {
 				listedIDs[file.ID] = true
+			}
+			if id := getCarrierID(file); id != "" && s.isSampled(id) {
+				carriers[id] = file.ID
 			}
 			return nil
 		})
 		if err == nil {
 			deliveredCount = status.DeliveredFiles
 			n.recordAcks(ids, listedIDs)
+			if len(carriers) > 0 {
+				s.addEvent(audit.Event{TimeSeconds: startSeconds, Node: n.Name, Carriers: carriers})
+			}
 		}
 		polls.lastSeconds = startSeconds + max(0, (s.getSeconds()-startSeconds)/ackListingShare-polls.intervalSeconds)
 	}

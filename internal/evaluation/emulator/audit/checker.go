@@ -30,6 +30,14 @@ type fileState struct {
 	offered   File
 	station   *nodeState
 	delivered bool
+	// deliveryIndex is the index of the event that delivered the file.
+	deliveryIndex int
+}
+
+// withdrawal is a relay's loss of pieces of an ID that names no file.
+type withdrawal struct {
+	relay      string
+	eventIndex int
 }
 
 type nodeState struct {
@@ -41,6 +49,7 @@ type nodeState struct {
 	sources        map[*fileState]bool // the files that this station must still hold
 	pieceCounts    map[string]int      // the pieces that this relay must hold until they are delivered
 	corrupted      bool                // the node may find and drop damaged data at any later time
+	wasRolledBack  bool
 }
 
 // Checker checks a history against the promises. It is not safe for concurrent use.
@@ -48,10 +57,12 @@ type Checker struct {
 	nodes          map[string]*nodeState
 	filesByPath    map[string]*fileState
 	filesByID      map[string]*fileState
+	withdrawals    map[string]withdrawal // the first of each carrier
 	deliveredCount int
 	totals         Totals
 
 	current        Event
+	eventIndex     int
 	violations     []string
 	violationCount int
 }
@@ -62,6 +73,7 @@ func NewChecker(nodes []scenario.Node) *Checker {
 		nodes:       map[string]*nodeState{},
 		filesByPath: map[string]*fileState{},
 		filesByID:   map[string]*fileState{},
+		withdrawals: map[string]withdrawal{},
 	}
 	for _, node := range nodes {
 		c.nodes[node.Name] = &nodeState{Node: node, sources: map[*fileState]bool{}}
@@ -72,6 +84,7 @@ func NewChecker(nodes []scenario.Node) *Checker {
 // CheckEvent consumes the next event. Causes must precede their effects.
 func (c *Checker) CheckEvent(event Event) {
 	c.current = event
+	c.eventIndex++
 	node := c.nodes[event.Node]
 	switch {
 	case event.Offered != nil:
@@ -99,6 +112,8 @@ func (c *Checker) CheckEvent(event Event) {
 		c.checkStatus(node, *event.Status)
 	case event.Inventory != nil:
 		c.checkInventory(node, event.Inventory.PieceCounts)
+	case event.Carriers != nil:
+		c.checkCarriers(node, event.Carriers)
 	case event.Disk != nil:
 		c.checkDisk(node, event.Disk.PayloadBytes)
 	}
@@ -174,7 +189,7 @@ func (c *Checker) checkDelivery(delivered File) {
 		c.addViolation("delivery", "%q was delivered again", delivered.Path)
 		return
 	}
-	file.delivered = true
+	file.delivered, file.deliveryIndex = true, c.eventIndex
 	c.deliveredCount++
 	file.station.deliveredCount++
 	delete(file.station.sources, file)
@@ -186,7 +201,7 @@ func (c *Checker) exemptFault(node *nodeState, kind scenario.FaultKind) {
 	switch kind {
 	case scenario.FaultDestroy, scenario.FaultWipe, scenario.FaultRollback:
 		clear(node.sources)
-		node.pieceCounts = nil
+		node.pieceCounts, node.wasRolledBack = nil, node.wasRolledBack || kind == scenario.FaultRollback
 		c.setStatus(node, Status{})
 	case scenario.FaultCorrupt:
 		node.corrupted = true
@@ -226,13 +241,28 @@ func (c *Checker) checkStatus(node *nodeState, status Status) {
 
 func (c *Checker) checkInventory(relay *nodeState, pieceCounts map[string]int) {
 	for _, id := range slices.Sorted(maps.Keys(relay.pieceCounts)) {
-		file := c.filesByID[id]
-		if pieceCounts[id] < relay.pieceCounts[id] && file != nil && !file.delivered && !relay.corrupted {
+		switch file := c.filesByID[id]; {
+		case pieceCounts[id] >= relay.pieceCounts[id] || relay.corrupted:
+		case file == nil && c.withdrawals[id].relay == "":
+			c.withdrawals[id] = withdrawal{relay.Name, c.eventIndex}
+		case file != nil && !file.delivered:
 			c.addViolation("retention", "%d pieces of the undelivered %q remain of %d",
 				pieceCounts[id], file.offered.Path, relay.pieceCounts[id])
 		}
 	}
 	relay.pieceCounts = pieceCounts
+}
+
+// checkCarriers judges the earlier withdrawals. A station may expire a carrier that it has replaced, so only one that it still
+// uses shows a violation, and only if the station cannot have forgotten that expiry.
+func (c *Checker) checkCarriers(station *nodeState, carriers Carriers) {
+	for _, id := range slices.Sorted(maps.Keys(carriers)) {
+		w, file := c.withdrawals[id], c.filesByID[carriers[id]]
+		if w.relay != "" && file != nil && (!file.delivered || file.deliveryIndex > w.eventIndex) && !station.corrupted && !station.wasRolledBack {
+			c.addViolation("retention", "%s dropped pieces of %s, which carried the undelivered %q", w.relay, id, file.offered.Path)
+		}
+		delete(c.withdrawals, id)
+	}
 }
 
 func (c *Checker) checkDisk(node *nodeState, payloadBytes int64) {

@@ -21,6 +21,10 @@ func TestChecker(t *testing.T) {
 	}
 	injectFault := func(node string, kind scenario.FaultKind) Event { return Event{Node: node, Fault: &Fault{Kind: kind}} }
 	findPayload := func(sizeBytes int64) Event { return Event{Node: "relay", Disk: &Disk{PayloadBytes: sizeBytes}} }
+	reportBundle := func(count int) Event {
+		return Event{Node: "relay", Inventory: &Inventory{PieceCounts: map[string]int{"bundle": count}}}
+	}
+	reportCarrier := func(id string) Event { return Event{Node: "station", Carriers: Carriers{id: file.ID}} }
 	delivery := Event{Node: "base", Delivered: &file}
 	sameID := File{Path: "station/b", ID: file.ID}
 
@@ -41,6 +45,9 @@ func TestChecker(t *testing.T) {
 		"source lost in crash": {[]Event{injectFault("station", scenario.FaultCrash), reportStatus("station", Status{})}, "retention"},
 		"source lost in wipe":  {[]Event{injectFault("station", scenario.FaultWipe), reportStatus("station", Status{})}, ""},
 		"evicted piece":        {[]Event{reportPieces(4), reportPieces(3)}, "3 pieces"},
+		"evicted bundle":       {[]Event{reportBundle(4), reportBundle(3), delivery, reportCarrier("bundle")}, "relay dropped pieces of bundle"},
+		"acked bundle":         {[]Event{reportBundle(4), delivery, reportBundle(0), reportCarrier("bundle")}, ""},
+		"replaced bundle":      {[]Event{reportCarrier("bundle"), reportBundle(4), reportBundle(0), reportCarrier("other")}, ""},
 		"corrupt piece":        {[]Event{reportPieces(4), injectFault("relay", scenario.FaultCorrupt), reportPieces(3)}, ""},
 		"payload without ack":  {[]Event{delivery, reportStatus("relay", Status{PendingFiles: 1}), findPayload(10)}, ""},
 		"prefix without ack":   {[]Event{reportStatus("relay", Status{UsedBytes: 10}), findPayload(10)}, ""},

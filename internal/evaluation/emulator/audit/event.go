@@ -21,6 +21,7 @@ type Event struct {
 	Recovery  *Fault     `json:"recovery,omitempty"` // the fault's duration has ended
 	Status    *Status    `json:"status,omitempty"`
 	Inventory *Inventory `json:"inventory,omitempty"`
+	Carriers  Carriers   `json:"carriers,omitempty"`
 	Disk      *Disk      `json:"disk,omitempty"` // follows the node's last Status
 }
 
@@ -96,8 +97,11 @@ type Status struct {
 
 // Inventory is what a relay reported to hold.
 type Inventory struct {
-	PieceCounts map[string]int `json:"piece_counts"` // by file ID
+	PieceCounts map[string]int `json:"piece_counts"` // by the ID of a file or a carrier
 }
+
+// Carriers is what a station reported to send in bundles and replacements. It maps the ID of each to that of one pending file in it.
+type Carriers map[string]string
 
 // Disk is what the emulator found in a node's directory.
 type Disk struct {
