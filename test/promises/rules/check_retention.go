@@ -77,7 +77,7 @@ func (c *checker) checkPieces(e ListingEvent, node *nodeState, lines map[string]
 	ackedPieceCount, ackedBytes := 0, 0
 	for _, previous := range node.lines {
 		id := c.getID(previous.ID)
-		if id.baseAckIndex > c.getNode(RoleBase).lossIndex && id.baseAckIndex <= node.doneIndex {
+		if id.wasAckedBetween(c.getNode(RoleBase).lossIndex, node.doneIndex) {
 			c.checkRule(ruleDone, len(lines[id.id].PieceIndexes) == 0, "%s still has pieces of %s after a done contact with the base", e.Node, id)
 			ackedPieceCount += len(previous.PieceIndexes)
 			ackedBytes += previous.SizeBytes / max(previous.RequiredPieces, 1) * len(previous.PieceIndexes)
@@ -119,7 +119,7 @@ func (c *checker) isSettledWithoutName(id *idState) bool {
 			return false
 		}
 	}
-	return id.file == nil && !id.wasLostBeforeExpiry
+	return id.file == nil && len(id.members) == 0 && !id.wasLostBeforeExpiry
 }
 
 // canBeReplaced reports whether id can travel as a delta or an inquiry. The station
@@ -134,6 +134,13 @@ func (c *checker) canBeReplaced(id *idState) bool {
 		file.RemoveWhen == RemoveNever && c.getNode(file.Station).lossIndex != 0
 }
 
+func (c *checker) findWithdrawalExemption(id *idState, eventIndex int) Exemption {
+	return cmp.Or(
+		exemptionUnnamedID.grantIf(c.isSettledWithoutName(id)),
+		exemptionReplacedDelta.grantIf(c.canBeReplaced(id) && id.unreplacedIndex < eventIndex),
+	)
+}
+
 // checkWithdrawals reports the pieces that were dropped before their file was settled.
 func (c *checker) checkWithdrawals(v *Verdict) {
 	for name, node := range c.nodes {
@@ -145,8 +152,8 @@ func (c *checker) checkWithdrawals(v *Verdict) {
 			isSettled := w.piece.id.isSettledBefore(w.eventIndex)
 			exemption := cmp.Or(
 				exemptionOutdatedInquiry.grantIf(w.isOutdatedInquiry),
-				exemptionUnnamedID.grantIf(c.isSettledWithoutName(w.piece.id)),
-				exemptionReplacedDelta.grantIf(c.canBeReplaced(w.piece.id) && w.piece.id.unreplacedIndex < w.eventIndex),
+				c.findWithdrawalExemption(w.piece.id, w.eventIndex),
+				c.findCarrierExemption(w),
 			)
 			if !isSettled && exemption == "" && (isExcused[w.piece] || len(isExcused) < w.flippedBytes) {
 				isExcused[w.piece], exemption = true, exemptionFlippedByte

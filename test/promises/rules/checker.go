@@ -113,8 +113,10 @@ type idState struct {
 	rank rank       // the lowest that the ID can stand for
 	// lossTolerance is the lowest that the ID can have.
 	lossTolerance int
-	// members has the versions that a station has listed in this bundle.
-	members []*idState
+	// members has the versions that a station has listed in this bundle or improved payload. carriers is the inverse.
+	members, carriers []*idState
+	// currentCarrier is the one in the station's last pending line, or nil.
+	currentCarrier *idState
 	// payloadBytes is the size that relays list, or 0.
 	payloadBytes int
 	// heldIndex is the event since which the station must have the source, or 0.
@@ -146,10 +148,8 @@ func (id *idState) String() string { return id.id }
 // isSettledBefore reports whether the file appeared, or its expiry was requested, before the event at index.
 func (id *idState) isSettledBefore(index int) bool {
 	isBefore := func(other int) bool { return other != 0 && other < index }
-	// No listing shows the ack of a bundle, which follows those of its members.
-	areMembersSettled := hasSequenceFrom(id.id, firstBundleSequence) &&
-		!slices.ContainsFunc(id.members, func(member *idState) bool { return !member.isSettledBefore(index) })
-	return areMembersSettled || isBefore(id.expiryIndex) || id.file != nil && isBefore(id.file.appearanceIndex)
+	// No listing shows the ack of a carrier, which follows those of its members.
+	return len(id.members) > 0 && len(id.listUnsettledMembers(index)) == 0 || isBefore(id.expiryIndex) || id.file != nil && isBefore(id.file.appearanceIndex)
 }
 
 // nodeState is what the history says about a node.
@@ -324,8 +324,8 @@ func (e ListingEvent) applyTo(c *checker) {
 		} else if line.ID != "" {
 			lines[line.ID] = line
 			id := c.getID(line.ID)
-			if line.BundleID != "" && !slices.Contains(c.getID(line.BundleID).members, id) {
-				c.getID(line.BundleID).members = append(c.getID(line.BundleID).members, id)
+			if e.Role == RoleStation && line.isPending() {
+				c.recordCarrier(id, line)
 			}
 			id.lacksBasis = id.lacksBasis || e.Role == RoleBase && (c.isUnresolvedReference(line) || line.ReplacementID != "")
 		}

@@ -116,6 +116,17 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	northRestored := newFault("north", FaultRestore)
 	bothPushed := []Event{listStation(), newPush("p"), newPush("q"), newArrival("p", "p"), newArrival("q", "q"), newArrival(LatestPushName, "q")}
 
+	const bundleID, laterBundleID, improvementID = "1-2-1342177280", "1-2-1342177281", "1-2-1207959552"
+	listMember := func(bundleID, replacementID string) Event {
+		line := newLine(first, "1", StateAccepted)
+		line.BundleID, line.ReplacementID = bundleID, replacementID
+		return listStation(line)
+	}
+	listCarrier := func(id string, indexes ...int) Event {
+		return ListingEvent{Node: "r1", Role: RoleRelay, Lines: []FileLine{{ID: id, State: StateAccepted, RequiredPieces: 2, PieceIndexes: indexes}}}
+	}
+	bundled, released := eventList{accepted, listMember(bundleID, ""), listCarrier(bundleID, 0)}, eventList{listStation(), listRelay("r1")}
+
 	hasFailed := map[Rule]bool{}
 	for name, test := range map[string]struct {
 		events        []Event // after the creation of first
@@ -278,7 +289,15 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"increment is not expedited": {[]Event{listChain(FileLine{ID: "1", IsExpedited: true})}, []Rule{ruleChain}},
 		"increment is not expired":   {[]Event{listChain(FileLine{ID: "1", State: StateExpired})}, []Rule{ruleChain}},
 
-		"a part every 45 s":  {[]Event{ListingEvent{Node: "r1", StatusCounts: FileCounts{PieceCount: 80}}, ParkingEvent{"r1", 1, time.Hour}}, []Rule{rulePartCount}},
+		"a part every 45 s": {[]Event{ListingEvent{Node: "r1", StatusCounts: FileCounts{PieceCount: 80}}, ParkingEvent{"r1", 1, time.Hour}}, []Rule{rulePartCount}},
+
+		"bundle is freed after its member":   {[]Event{bundled, delivered, listCarrier(bundleID), released}, nil},
+		"bundle loses a piece":               {[]Event{bundled, listCarrier(bundleID), delivered, released}, []Rule{rulePiece}},
+		"replaced bundle is freed":           {[]Event{bundled, listMember(laterBundleID, ""), listCarrier(laterBundleID, 0), delivered, released}, nil},
+		"later bundle loses a piece":         {[]Event{bundled, listMember(laterBundleID, ""), listCarrier(laterBundleID, 0), listRelay("r1"), delivered, released}, []Rule{rulePiece}},
+		"improved payload loses a piece":     {[]Event{accepted, listMember("", improvementID), listCarrier(improvementID, 0), listRelay("r1"), delivered, released}, []Rule{rulePiece}},
+		"done without the ack of the bundle": {[]Event{bundled, delivered, acked, ContactDoneEvent{late, "r1"}, listCarrier(bundleID, 0), released}, []Rule{ruleDone}},
+
 		"daemon exits":       {[]Event{FailureEvent{"exit"}}, []Rule{ruleService}},
 		"relay knows a path": {[]Event{ListingEvent{Role: RoleRelay, Lines: []FileLine{{ID: "1", Path: "a"}}}}, []Rule{ruleSecrecy}},
 		"intrusion succeeds": {[]Event{IntrusionEvent{"connect", 0}}, []Rule{ruleIntrusion}},

@@ -45,6 +45,9 @@ const (
 	exemptionReplacementQuota Exemption = "replacement-quota"
 )
 
+// exemptionReplacedBundle lets a station free the pieces of a bundle whose pending members travel in later ones, or alone.
+const exemptionReplacedBundle Exemption = "replaced-bundle"
+
 // exemptionUnfinishedRepeat lets a finished version repeat the bytes of an unfinished one.
 const exemptionUnfinishedRepeat Exemption = "unfinished-repeat"
 
@@ -53,7 +56,7 @@ var allExemptions = []Exemption{
 	exemptionLostPush, exemptionDamagedPush, exemptionLostUnprotected, exemptionLostPredecessor, exemptionAbandonedParts, exemptionUnfinishedRepeat,
 	exemptionForgottenHook, exemptionForgottenID, exemptionForgottenRepeat, exemptionForgottenOccupant,
 	exemptionUnackedVersion, exemptionAmbiguousRevert, exemptionUnconfirmed, exemptionExpiredSuccessor,
-	exemptionOutdatedInquiry, exemptionLostBasis, exemptionReplacedDelta, exemptionReplacementQuota,
+	exemptionOutdatedInquiry, exemptionLostBasis, exemptionReplacedDelta, exemptionReplacementQuota, exemptionReplacedBundle,
 }
 
 // grantIf returns e if isGranted, and otherwise no exemption.

@@ -1,0 +1,48 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A carrier is a bundle or an improved payload. Relays list it under an ID of its own, so the rules
+// for a version's pieces apply to the carriers that its station has listed.
+
+// recordCarrier records the carrier that line names for the version id, if any.
+func (c *checker) recordCarrier(id *idState, line FileLine) {
+	text := cmp.Or(line.BundleID, line.ReplacementID)
+	if id.currentCarrier = nil; !hasSequenceFrom(text, firstImprovementSequence) {
+		return
+	}
+	carrier := c.getID(text)
+	if id.currentCarrier = carrier; !slices.Contains(id.carriers, carrier) {
+		carrier.members, id.carriers = append(carrier.members, id), append(id.carriers, carrier)
+	}
+}
+
+func (id *idState) listUnsettledMembers(index int) []*idState {
+	return slices.DeleteFunc(slices.Clone(id.members), func(member *idState) bool { return member.isSettledBefore(index) })
+}
+
+// wasAckedBetween reports whether the base listed the ack of id after the event at firstIndex and by that at lastIndex.
+// For a carrier, that is the ack of each member, provided that nothing else can have delivered it.
+func (id *idState) wasAckedBetween(firstIndex, lastIndex int) bool {
+	if len(id.members) == 0 {
+		return id.baseAckIndex > firstIndex && id.baseAckIndex <= lastIndex
+	}
+	return !slices.ContainsFunc(id.members, func(member *idState) bool {
+		return len(member.carriers) > 1 || member.currentCarrier != id || !member.wasAckedBetween(firstIndex, lastIndex)
+	})
+}
+
+// findCarrierExemption excuses the withdrawal w from a carrier only if it can excuse that for each unsettled member.
+func (c *checker) findCarrierExemption(w withdrawal) (exemption Exemption) {
+	for _, member := range w.piece.id.listUnsettledMembers(w.eventIndex) {
+		hasLeftBundle := member.currentCarrier != w.piece.id && hasSequenceFrom(w.piece.id.id, firstBundleSequence)
+		exemption = cmp.Or(exemptionReplacedBundle.grantIf(hasLeftBundle), c.findWithdrawalExemption(member, w.eventIndex))
+		if exemption == "" {
+			break
+		}
+	}
+	return exemption
+}
