@@ -65,11 +65,11 @@ MUTATIONS = {
         "base/store/deliver.go", "s.options.Observer.MarkDelivered(custody.NewIDSet(ids...))",
         "for _, id := range ids { next := id; next.Sequence++; s.options.Observer.MarkDelivered(custody.NewIDSet(id, next)) }", "P2 an ack follows"),
     "hook-destination": Mutation(
-        "base/store/upload", "Destination: source,", "Destination: source[:0] + n.layout.GetOutputPath(entry).String(),", "P2 the hook's file"),
+        "base/store/upload", "Destination: source,", "Destination: source[:0] + r.layout.GetOutputPath(entry).String(),", "P2 the hook's file"),
     "hook-order": Mutation("base/store/upload", "if !n.IsCurrent {", "if false {", "P3 the hook gets"),
     "loss-tolerance": Mutation("scheduler", "holders, int(header.LossTolerance))", "holders, 0)", "P3 protected meets"),
     "false-protection": Mutation(
-        "scheduler", "return search.survivesLosses(", "return len(holders) > 0 || search.survivesLosses(", "P3 a protected file survives"),
+        "scheduler/protection.go", "return search.survivesLosses(", "return len(holders) > 0 || search.survivesLosses(", "P3 a protected file survives"),
     "ignored-request": Mutation("station", "s.resendResults.Load(id); isAttempted", "s.resendResults.Load(id); true || isAttempted", "P3 a requested file"),
     "removal-of-open-file": Mutation(
         "storage/vfs/lease_linux.go", "unix.FcntlInt(", "func(uintptr, int, int) (int, error) { return unix.F_RDLCK, nil }(", "P4 remove_when"),

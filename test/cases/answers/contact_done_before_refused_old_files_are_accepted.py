@@ -32,7 +32,8 @@ link, start_time = Link(relay, station), time.monotonic()
 relay.cli("wait", "--until", "contact-done", "--timeout", "180s")
 link.shut()
 duration_seconds = time.monotonic() - start_time
-carried_ids = {payload["id"] for payload in relay.files() + relay.files("--state", "partial")}  # A relay cannot see into a bundle.
+# A relay cannot see into a bundle, and has none of its members with fewer than k pieces.
+carried_ids = {payload["id"] for payload in relay.files() if payload.get("piece_count", 0) >= payload["required_pieces"]}
 carried_count = sum(file.get("bundle_id", file.get("id")) in carried_ids for file in station.files("data"))
 verdict(
     carried_count >= FILE_COUNT or duration_seconds >= 60,
