@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"courier/internal/config"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/node"
@@ -43,6 +44,9 @@ func (s *Service) updateBundling(ctx context.Context) (contact bundling.Contact)
 		conditions.HasUrgentLink, isConnected = state.Scheduler.HasUrgentLink(), state.Scheduler.HasContacts()
 		contact = bundling.Contact{IsOpen: state.Scheduler.CountContacts() > 0, IgnoredPriorities: state.Scheduler.ListIgnoredPriorities()}
 	})
+	if s.Config.BacklogOrder == config.BacklogNewest { // The oldest members would otherwise take all the offers.
+		conditions.MaxOfferedCount = 0
+	}
 	if !s.hasFirstKey() {
 		conditions.Rejected, conditions.MayLackRevocation = s.listRejectedMembers(ctx), s.mayLackRevocation(isConnected)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/config"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
@@ -313,6 +314,21 @@ func TestGroupedListHasTheTotalsOfTheFullOne(t *testing.T) {
 		for _, grouping := range []api.Grouping{api.GroupByAcceptance, api.GroupByDates} {
 			if actual, rowCount := sumFiles(grouping); !maps.Equal(actual, expected) || rowCount >= fileCount {
 				f.Errorf("grouping %d has %+v in %d rows, expected %+v in fewer than %d", grouping, actual, rowCount, expected, fileCount)
+			}
+		}
+	})
+}
+
+func TestNewestMembersGetABundleBeyondTheLimitOfOffers(t *testing.T) {
+	runBacklogTest(t, func(f *backlogFleet) {
+		policy := bundling.NewPolicy()
+		policy.MaxMemberCount, policy.MaxOfferedCount = 2, 1
+		f.station.SetBundlingPolicy(policy)
+		for _, order := range []string{config.BacklogOldest, config.BacklogNewest} {
+			f.station.RestartWith(func(c *config.Config) { c.BacklogOrder = order })
+			f.relay.Visit(f.station)
+			if file := f.station.GetFile("member/5"); (file.BundleID != "") != (order == config.BacklogNewest) {
+				f.Errorf("with backlog_order=%q, the newest member has the bundle %q", order, file.BundleID)
 			}
 		}
 	})

@@ -5,6 +5,7 @@ import (
 
 	"courier/internal/config"
 	"courier/internal/role"
+	"courier/internal/scheduler/bundling"
 	"courier/internal/station"
 	"courier/internal/storage/vfs"
 )
@@ -37,3 +38,6 @@ func (n *Node) RemoveTree(path string) {
 	}
 	n.requireSuccess(vfs.RemoveIfExists(n.Disk, path))
 }
+
+// SetBundlingPolicy applies from the next restart.
+func (n *Node) SetBundlingPolicy(policy bundling.Policy) { n.options.BundlingPolicy = &policy }
