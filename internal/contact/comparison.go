@@ -39,7 +39,7 @@ func (c *Contact) decodeHello(hello helloMessage) (err error) {
 		return err
 	}
 	c.node.WithState(func(s *node.State) {
-		c.peerSummary, err = s.Ledger.BeginExchange(c.node.Identity.Role, c.peer.ID, c.peer.Role, hello.summary)
+		c.peerSummary, err = s.Ledger.BeginExchange(c.node.Identity.Role, c.peer.ID, c.peer.Role, c.peer.Kind, hello.summary)
 	})
 	if err == nil && c.isLimited() && !c.options.Link.CarriesThirdPartyHints() {
 		c.peerSummary.OmitThirdRelays()

@@ -59,10 +59,10 @@ func (l *Ledger) AppendHello(b []byte, peer fleet.NodeID) []byte {
 	return wire.AppendUvarint(b, catalogue.getHighestCounter())
 }
 
-// BeginExchange returns the summary of the peer that sent hello, which is a result of [Ledger.AppendHello]. The roles
-// are those of the certificates. The caller then sends each result of [Ledger.TakeQuestion], and passes the
+// BeginExchange returns the summary of the peer that sent hello, which is a result of [Ledger.AppendHello]. The roles and
+// peerKind are those of the certificates. The caller then sends each result of [Ledger.TakeQuestion], and passes the
 // peer's questions and answers to [Ledger.HandleComparison].
-func (l *Ledger) BeginExchange(role fleet.Role, peer fleet.NodeID, peerRole fleet.Role, hello []byte) (*Summary, error) {
+func (l *Ledger) BeginExchange(role fleet.Role, peer fleet.NodeID, peerRole fleet.Role, peerKind string, hello []byte) (*Summary, error) {
 	d, s := wire.NewDecoder(hello), NewSummary(peer)
 	s.stations = wire.ReadBoundedList(d, MaxStationCount, readNodeID)
 	incarnation := readIncarnation(d)
@@ -77,6 +77,8 @@ func (l *Ledger) BeginExchange(role fleet.Role, peer fleet.NodeID, peerRole flee
 		return nil, fmt.Errorf("decode hello: %w", err)
 	}
 	s.exchange = &exchange{direction: direction{l.self.id, peer, peerRole}, senderRole: role, receiverEpoch: incarnation.Epoch}
+	// A gateway serves so many stations that it would hear of most of the fleet. Its own callers bring what they need of each other.
+	s.exchange.omitsThirdRelays = role == fleet.RoleBase && peerKind == fleet.KindGateway
 	l.collectForgotten(s)
 	return s, nil
 }
@@ -207,6 +209,9 @@ func (l *Ledger) applyAnswer(d *wire.Decoder, peer *Summary) {
 		case s.kind >= sectionStationFacts:
 			x.compared[s.subject] = s.kind
 			peer.rewindCursors()
+		case s == section{sectionAllStations, fleet.NodeID(rosterKind)} &&
+			(isEqual[index] || !slices.ContainsFunc(l.listFacts(KindCertificate), func(record *Record) bool { return !peer.facts[record.factID] })):
+			l.knownRoster = x.roster
 		case s.kind == sectionAllStations && !isEqual[index]:
 			x.differingKinds = append(x.differingKinds, Kind(s.subject))
 		}

@@ -56,7 +56,7 @@ func beginContact(t testing.TB, a, b *Ledger) *testContact {
 	for i, l := range c.ledgers {
 		var err error
 		peer := c.ledgers[1-i].self.id
-		if c.peers[i], err = l.BeginExchange(getTestRole(l.self.id), peer, getTestRole(peer), hellos[1-i]); err != nil {
+		if c.peers[i], err = l.BeginExchange(getTestRole(l.self.id), peer, getTestRole(peer), c.ledgers[1-i].self.profile.VehicleKind, hellos[1-i]); err != nil {
 			t.Fatal(err)
 		}
 		c.sentBytes += len(hellos[i])
@@ -264,8 +264,17 @@ func TestRepeatedContactIsSmallAtAnySize(t *testing.T) {
 			base.Merge(record)
 		}
 	}
-	for _, peer := range []*Ledger{station, base, station} {
+	for index, l := range []*Ledger{station, relay} { // Each was enrolled with the certificates of most of the fleet.
+		for _, enrolled := range relays[index:] {
+			l.Merge(enrolled.listFactsAbout(KindCertificate, enrolled.self.id)[0])
+		}
+		l.Merge(NewFact(fleet.Authority, &Certificate{Node: 3*firstTestRelayID + fleet.NodeID(index)}, nil))
+	}
+	for _, peer := range []*Ledger{station, base, station, base} {
 		runContact(t, relay, peer)
+	}
+	if len(base.listFactsAbout(KindCertificate, 3*firstTestRelayID+1)) != 1 {
+		t.Error("the base has not heard of a node that only the relay's roster has")
 	}
 	if len(relay.ListRefusedAuthors()) == 0 {
 		t.Fatal("the relay has refused no hints")
@@ -384,7 +393,7 @@ func FuzzHandleComparison(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		c := beginFuzzContact(t)
 		l, peer := c.ledgers[0], c.peers[0]
-		if decoded, err := l.BeginExchange(fleet.RoleRelay, testBaseID, fleet.RoleBase, message); err == nil {
+		if decoded, err := l.BeginExchange(fleet.RoleRelay, testBaseID, fleet.RoleBase, "", message); err == nil {
 			peer = decoded
 		}
 		l.TakeQuestion(peer)
@@ -438,5 +447,28 @@ func TestLastingContactTellsOfFewRelaysWithoutAStation(t *testing.T) {
 	}
 	if count := len(listAuthors(gateway)) - 2; count != MaxSmallFleetCount {
 		t.Errorf("the gateway has the profiles of %d other relays, expected %d", count, MaxSmallFleetCount)
+	}
+}
+
+func TestGatewayHearsOnlyOfItsCallersAndOfOtherGateways(t *testing.T) {
+	base, stations, _ := buildFleet(t, 2)
+	gateway, caller := startNode(2*firstTestRelayID, 1), startNode(2*firstTestRelayID+1, 1)
+	served := []fleet.NodeID{stations[0].self.id}
+	gateway.Publish(&Profile{Role: fleet.RoleRelay, VehicleKind: fleet.KindGateway, Stations: served})
+	caller.Publish(&Profile{Role: fleet.RoleRelay, Stations: served})
+	runContact(t, caller, gateway)
+	runContact(t, gateway, base)
+	if authors, expected := listAuthors(gateway), []fleet.NodeID{testBaseID, served[0], gateway.self.id, caller.self.id}; !slices.Equal(authors, expected) {
+		t.Errorf("the gateway has the profiles of %v, expected %v", authors, expected)
+	}
+	if gateway.GetHint(testBaseID, KindRequest, Chunk{Station: served[0]}) == nil || base.GetProfile(caller.self.id) == nil {
+		t.Error("the gateway lacks the base's request, or the base lacks the caller's profile")
+	}
+	other := startNode(2*firstTestRelayID+2, 1)
+	other.Publish(&Profile{Role: fleet.RoleRelay, VehicleKind: fleet.KindGateway, Stations: served})
+	holdChunks(other, served[0], 1, onePiece)
+	runContact(t, other, base)
+	if runContact(t, gateway, base); gateway.GetProfile(other.self.id) == nil || gateway.GetHoldings(other.self.id, Chunk{Station: served[0]}) == nil {
+		t.Error("the gateway lacks the profile or the holdings of the other gateway")
 	}
 }

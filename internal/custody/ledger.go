@@ -47,6 +47,7 @@ type Ledger struct {
 	hintCounts map[fleet.NodeID]int
 	// fleetWideNodes are those whose certificates every node gets: the bases, and the nodes that were replaced.
 	fleetWideNodes []fleet.NodeID
+	knownRoster    rosterState
 	// scopeRevision is positive, and increases when a contact may have come to concern another station.
 	scopeRevision uint64
 

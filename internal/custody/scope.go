@@ -23,8 +23,17 @@ type scope struct {
 	// unassigned has the relays without a station of which the peer is told. It is nil if this node knew too many at the start.
 	unassigned       map[fleet.NodeID]bool
 	omitsThirdRelays bool
+	// roster is what the contact compares of the nodes that have only a certificate.
+	roster rosterState
 	// plannedRevision is the ledger's scopeRevision from which planned was derived, or 0 if that is outdated.
 	plannedRevision uint64
+}
+
+// rosterState counts the nodes of which a node has only the certificates from its enrollment. The base learns of them from
+// that node, and lists the whole fleet for the comparison, so that is repeated only until one run of the base has them all.
+type rosterState struct {
+	baseEpoch fleet.Epoch
+	nodeCount int
 }
 
 func (x *exchange) takesHints(station fleet.NodeID) bool {
@@ -153,15 +162,16 @@ func (l *Ledger) queueOpening(x *exchange) {
 	if x.omitsThirdRelays {
 		return
 	}
-	count := 0
-	for range l.iterateUnassigned(x.direction) {
-		count++
-	}
+	reporting, enrolled := l.listUnassigned(x.direction)
+	count := len(reporting) + len(enrolled)
 	if count <= MaxSmallFleetCount {
 		x.unassigned = map[fleet.NodeID]bool{}
+	} else if x.receiverRole == fleet.RoleBase && (l.knownRoster.baseEpoch != x.receiverEpoch || l.knownRoster.nodeCount < len(enrolled)) {
+		x.roster = rosterState{x.receiverEpoch, len(enrolled)}
+		x.queuedSections = append(x.queuedSections, section{sectionAllStations, fleet.NodeID(rosterKind)})
 	}
 	// A peer lists its own in any case, so that it gets the reports of those that have since found a station.
-	if count > 0 || x.receiverRole != fleet.RoleBase {
+	if len(reporting) > 0 || count > 0 && x.unassigned != nil || x.receiverRole != fleet.RoleBase {
 		x.queuedSections = append(x.queuedSections, section{kind: sectionUnassigned})
 	}
 }
@@ -207,8 +217,10 @@ func (l *Ledger) isFeedInScope(a *author, station fleet.NodeID, peer *Summary) b
 	case station != 0 && a == l.self: // Holdings cannot wait for a comparison, because they precede a confirmation.
 		return x.takesHints(station)
 	case station != 0:
-		return x.compared[station] == sectionWholeStation && !l.isWithheld(a, peer) ||
-			x.compared[station]&sectionStationFiles != 0 && !l.isThirdRelay(a, x.direction)
+		if l.isThirdRelay(a, x.direction) {
+			return x.compared[station]&x.getRequiredSection(a) != 0 && !l.isWithheld(a, peer)
+		}
+		return x.compared[station]&sectionStationFiles != 0
 	case peer.KnowsAuthor(a.id) || l.isRelevantToAll(a, x.direction): // Only newer reports can withdraw what the peer has.
 		return true
 	case l.getAuthorRole(a) == fleet.RoleStation:
@@ -220,7 +232,7 @@ func (l *Ledger) isFeedInScope(a *author, station fleet.NodeID, peer *Summary) b
 // admitRelay reports whether the peer gets the certificate and the reports of relay, whose author a may be nil.
 func (x *exchange) admitRelay(relay fleet.NodeID, a *author) bool {
 	for station := range a.iterateStations {
-		if x.compared[station] == sectionWholeStation {
+		if x.compared[station]&x.getRequiredSection(a) != 0 {
 			return true
 		}
 	}
@@ -230,7 +242,7 @@ func (x *exchange) admitRelay(relay fleet.NodeID, a *author) bool {
 	if x.unassigned != nil && len(x.unassigned) < MaxSmallFleetCount {
 		x.unassigned[relay] = true
 	}
-	return x.unassigned[relay] || x.receiverRole == fleet.RoleBase && !x.omitsThirdRelays
+	return x.unassigned[relay] || a != nil && x.receiverRole == fleet.RoleBase && !x.omitsThirdRelays
 }
 
 // indexCertificate is called after a certificate of node has entered the ledger.

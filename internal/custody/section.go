@@ -25,7 +25,7 @@ const (
 	sectionParties
 	// sectionUnassigned has the certificates and reports of the relays that serve no station.
 	sectionUnassigned
-	// sectionAllStations has the facts of one kind about each station.
+	// sectionAllStations has the facts of one kind about each station, or with the kind rosterKind all certificates.
 	sectionAllStations
 )
 
@@ -42,6 +42,8 @@ const (
 
 	sectionWholeStation = sectionStationFacts | sectionStationReports | sectionStationFiles | sectionStationRelays
 )
+
+const rosterKind Kind = 0
 
 // stationFactKinds are the kinds whose subject is a station. That of a certificate may be another node.
 var stationFactKinds = []Kind{KindCertificate, KindAck, KindExpiry, KindRunOrder, KindClearance, KindVersionList, KindArchival}
@@ -118,9 +120,9 @@ func (l *Ledger) isRelevantToAll(a *author, d direction) bool {
 		role == fleet.RoleStation && d.receiverRole != fleet.RoleStation && slices.Contains(l.queriers, a) && l.GetPieceQuery(a.id).Token != 0
 }
 
-// iterateUnassigned yields the third nodes that have a certificate or a report, and are not known to be
-// a station, a base or the relay of a station.
-func (l *Ledger) iterateUnassigned(d direction) iter.Seq[fleet.NodeID] {
+// listUnassigned returns the third nodes that are not known to be a station, a base or the relay of a station: those that have
+// hints, and those that have only a certificate.
+func (l *Ledger) listUnassigned(d direction) (reporting, enrolled []fleet.NodeID) {
 	isUnassigned := func(node fleet.NodeID, a *author) bool {
 		if node == d.sender || node == d.receiver || a.hasStation() {
 			return false
@@ -128,18 +130,17 @@ func (l *Ledger) iterateUnassigned(d direction) iter.Seq[fleet.NodeID] {
 		role := l.getRole(node)
 		return role != fleet.RoleStation && role != fleet.RoleBase
 	}
-	return func(yield func(fleet.NodeID) bool) {
-		for _, a := range l.authors {
-			if isUnassigned(a.id, a) && !yield(a.id) {
-				return
-			}
-		}
-		for _, record := range l.listFacts(KindCertificate) {
-			if l.authorByID[record.subject] == nil && isUnassigned(record.subject, nil) && !yield(record.subject) {
-				return
-			}
+	for _, a := range l.authors {
+		if isUnassigned(a.id, a) {
+			reporting = append(reporting, a.id)
 		}
 	}
+	for _, record := range l.listFacts(KindCertificate) {
+		if l.authorByID[record.subject] == nil && isUnassigned(record.subject, nil) {
+			enrolled = append(enrolled, record.subject)
+		}
+	}
+	return reporting, enrolled
 }
 
 // sectionWalk is one call of visitSections.
@@ -159,7 +160,11 @@ func (l *Ledger) visitSections(sections []section, d direction, visit func(index
 		case sectionParties:
 			w.visitParties(index)
 		case sectionUnassigned:
-			for node := range l.iterateUnassigned(d) {
+			nodes, enrolled := l.listUnassigned(d)
+			if len(enrolled) <= MaxSmallFleetCount {
+				nodes = append(nodes, enrolled...)
+			}
+			for _, node := range nodes {
 				w.visitNode(index, node)
 			}
 		case sectionAllStations:
@@ -177,8 +182,11 @@ func (l *Ledger) visitSections(sections []section, d direction, visit func(index
 	}
 }
 
-// iterateStationFacts yields the facts of kind that are about one station.
+// iterateStationFacts yields the facts of kind that are about one station, or all certificates for rosterKind.
 func (l *Ledger) iterateStationFacts(kind Kind) iter.Seq[*Record] {
+	if kind == rosterKind {
+		return slices.Values(l.listFacts(KindCertificate))
+	}
 	return func(yield func(*Record) bool) {
 		for _, record := range l.listFacts(kind) {
 			if record.subject != 0 && (kind != KindCertificate || l.getRole(record.subject) == fleet.RoleStation) && !yield(record) {
@@ -247,6 +255,15 @@ func (l *Ledger) isThirdRelay(a *author, d direction) bool {
 	return a.id != d.sender && role != fleet.RoleStation && role != fleet.RoleBase
 }
 
+// getRequiredSection returns the section of a station that has the hints of the third relay a, which may be nil.
+// Gateways share the uploads, so a relay always gets theirs.
+func (d direction) getRequiredSection(a *author) sectionKind {
+	if a != nil && a.profile != nil && a.profile.VehicleKind == fleet.KindGateway && d.receiverRole == fleet.RoleRelay {
+		return sectionStationFiles
+	}
+	return sectionStationRelays
+}
+
 // visitFiles visits sectionStationFiles and sectionStationRelays of several stations.
 func (w sectionWalk) visitFiles(sections []section, indexByStation map[fleet.NodeID]int) {
 	var indexes []int
@@ -257,7 +274,7 @@ func (w sectionWalk) visitFiles(sections []section, indexByStation map[fleet.Nod
 		isThirdRelay := w.ledger.isThirdRelay(a, w.direction)
 		findSection := func(station fleet.NodeID) (index int, isCompared bool) {
 			index, isCompared = indexByStation[station]
-			return index, isCompared && station != 0 && (!isThirdRelay || sections[index].kind&sectionStationRelays != 0)
+			return index, isCompared && station != 0 && (!isThirdRelay || sections[index].kind&w.getRequiredSection(a) != 0)
 		}
 		for _, f := range a.feeds {
 			if index, isCompared := findSection(f.station); isCompared {

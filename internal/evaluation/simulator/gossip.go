@@ -19,7 +19,7 @@ func (l *link) exchangeHellos() {
 	}
 	for i, e := range l.listEnds() {
 		var err error
-		if e.peerSummary, err = e.ledger.BeginExchange(e.role, e.peer.id, e.peer.role, hellos[1-i]); err != nil {
+		if e.peerSummary, err = e.ledger.BeginExchange(e.role, e.peer.id, e.peer.role, e.peer.Kind, hellos[1-i]); err != nil {
 			panic(err)
 		}
 	}
