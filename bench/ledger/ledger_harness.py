@@ -1,7 +1,6 @@
 """The harness of ../count, and the program in preload/, which gives a node the records of peers that never run."""
 
 import os
-import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -24,8 +23,7 @@ def run_preload(mode: str, node: Node, *arguments: Any) -> None:
 
 def send_unbundled_files(station: Node, base: Node, file_count: int, size_bytes: int) -> None:
     """Starts station, and has it accept files that travel alone. Each then stands for a bundle of a larger backlog."""
-    station.start_daemon()
-    station.stop_daemon(signal.SIGTERM)
-    run_preload("old-base", station, "-base", base.directory)
+    for node in (station, base):  # A base would take the records of an unknown run for a sign of its restore.
+        run_preload("old-base", node, "-base", base.directory)
     station.start_daemon()
     station.send_files(file_count, size_bytes)
