@@ -18,10 +18,10 @@ type exchange struct {
 	receiverEpoch fleet.Epoch
 	scope
 
-	queuedSections []section
-	queuedFeeds    []topic
-	asked          *askedQuestion // nil unless an answer is due
-	isReady        bool
+	queuedSections          []section
+	queuedFeeds             []topic
+	asked                   *askedQuestion // nil unless an answer is due
+	isReady, hasPeerProfile bool
 	// answeredFeeds and differingKinds wait for the next listing. The latter are sections of sectionAllStations.
 	answeredFeeds  []topic
 	differingKinds []Kind

@@ -471,4 +471,9 @@ func TestGatewayHearsOnlyOfItsCallersAndOfOtherGateways(t *testing.T) {
 	if runContact(t, gateway, base); gateway.GetProfile(other.self.id) == nil || gateway.GetHoldings(other.self.id, Chunk{Station: served[0]}) == nil {
 		t.Error("the gateway lacks the profile or the holdings of the other gateway")
 	}
+	idle := startNode(2*firstTestRelayID+3, 1)
+	idle.Publish(&Profile{Role: fleet.RoleRelay, VehicleKind: fleet.KindGateway})
+	if runContact(t, idle, base); idle.GetProfile(gateway.self.id) == nil {
+		t.Error("a gateway without a station lacks the profiles of the others")
+	}
 }

@@ -105,6 +105,11 @@ func (a *author) iterateStations(yield func(fleet.NodeID) bool) {
 	}
 }
 
+// isGateway is false if a is nil.
+func (a *author) isGateway() bool {
+	return a != nil && a.profile != nil && a.profile.VehicleKind == fleet.KindGateway
+}
+
 func (a *author) hasStation() bool {
 	for range a.iterateStations {
 		return true
@@ -112,11 +117,11 @@ func (a *author) hasStation() bool {
 	return false
 }
 
-// isRelevantToAll reports whether the receiver gets the reports of a whichever stations it serves. An open
-// [PieceQuery] asks the relays of every station.
+// isRelevantToAll reports whether the receiver gets the reports of a whichever stations it serves. Gateways compare
+// their uplinks, and an open [PieceQuery] asks the relays of every station.
 func (l *Ledger) isRelevantToAll(a *author, d direction) bool {
 	role := l.getAuthorRole(a)
-	return a.id == d.sender || role == fleet.RoleBase ||
+	return a.id == d.sender || role == fleet.RoleBase || a.isGateway() && l.authorByID[d.receiver].isGateway() ||
 		role == fleet.RoleStation && d.receiverRole != fleet.RoleStation && slices.Contains(l.queriers, a) && l.GetPieceQuery(a.id).Token != 0
 }
 
@@ -258,7 +263,7 @@ func (l *Ledger) isThirdRelay(a *author, d direction) bool {
 // getRequiredSection returns the section of a station that has the hints of the third relay a, which may be nil.
 // Gateways share the uploads, so a relay always gets theirs.
 func (d direction) getRequiredSection(a *author) sectionKind {
-	if a != nil && a.profile != nil && a.profile.VehicleKind == fleet.KindGateway && d.receiverRole == fleet.RoleRelay {
+	if a.isGateway() && d.receiverRole == fleet.RoleRelay {
 		return sectionStationFiles
 	}
 	return sectionStationRelays

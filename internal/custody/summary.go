@@ -66,6 +66,12 @@ func (s *Summary) Add(record *Record) {
 	if cursor := s.ensureStatedCursor(record.Author, record.Version.Incarnation, hint.Subject().Station); cursor != nil {
 		s.addKnownRange(cursor, counterRange{record.Version.Counter, record.Version.Counter})
 	}
+	if profile, ok := hint.(*Profile); ok && record.Author == s.node && s.exchange != nil && !s.exchange.hasPeerProfile {
+		s.exchange.hasPeerProfile = true
+		if profile.VehicleKind == fleet.KindGateway {
+			s.rewindCursors() // It may be the first, which makes the other gateways relevant.
+		}
+	}
 	if profile, ok := hint.(*Profile); ok && record.Author == s.node && !slices.Equal(s.stations, profile.Stations) {
 		s.stations = profile.Stations
 		if s.exchange != nil {
