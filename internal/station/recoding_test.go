@@ -3,6 +3,7 @@ package station_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"courier/internal/api"
@@ -80,9 +81,17 @@ func TestPendingPhotosAreSentAgainAfterTheBaseIsRolledBack(t *testing.T) {
 	}
 }
 
+// getImprovablePhoto returns the least work that a station defers: a file of 256 KiB of which just over half is a scan.
+var getImprovablePhoto = sync.OnceValue(func() []byte {
+	photo := jpegtest.GeneratePhoto(rand.New(rand.NewPCG(1, 2)), 800, 600)
+	trailer := make([]byte, 256<<10-len(photo))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(trailer) // It never fails.
+	return append(photo, trailer...)
+})
+
 // acceptImprovablePhoto accepts a photo before the base is known. The station improves it after [route.meetBase].
 func (r *route) acceptImprovablePhoto(name string) {
-	r.writeSource(name, 0, jpegtest.GeneratePhoto(rand.New(r.random), 1600, 1200))
+	r.writeSource(name, 0, getImprovablePhoto())
 	r.settleFiles()
 }
 
@@ -92,7 +101,7 @@ func (r *route) meetBase() {
 	r.relays[0].Visit(r.base, r.station)
 	roletest.WaitUntil(r.t, "the photo is recoded", func() bool {
 		status := r.station.Monitor.GetStatus()
-		return status.SavedBytes > status.PendingBytes/8
+		return status.SavedBytes > status.PendingBytes/16
 	})
 	r.setQuota(r.relays[0], 1e9)
 }
