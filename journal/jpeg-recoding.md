@@ -1,6 +1,6 @@
 # Recoding camera files
 
-This supersedes what [compression.md](compression.md) says about JPEG files.
+This supersedes what [compression.md](compression.md) says about JPEG files. [deferred-compression.md](deferred-compression.md) supersedes its meter.
 
 ## Problem
 

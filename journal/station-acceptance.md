@@ -1,5 +1,7 @@
 # Acceptance and piece production at the station
 
+[long-runs.md](long-runs.md) supersedes the section on parity pieces.
+
 Acceptance must read, hash and durably write every byte. One file is bound by SHA-256 on one core, many by the disk,
 and tiny ones by whatever is done per file.
 

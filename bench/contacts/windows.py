@@ -60,7 +60,9 @@ def run_benchmark(args: argparse.Namespace) -> None:
                 with measure_phase("windows (per byte of the backlog)", [station], {"station": disk}, args.total_mb * 10**6, 1) as meter:
                     contact_bytes = run_windows(args, station, relays)
                 received_bytes = sum(relay.get_status()["totals"]["received_payload_bytes"] for relay in relays)
-                print(f"    {contact_bytes.count(0)} of {len(contact_bytes)} contacts carried nothing; {received_bytes / 1e6:.0f} MB arrived")
+                print(
+                    f"    {contact_bytes.count(0)} of {len(contact_bytes)} contacts carried nothing; {received_bytes / 1e6:.0f} MB arrived"
+                )
                 print(f"    {disk.get_counters()['busy_s'] / meter.wall_s:.0%} busy")
                 print(f"{received_bytes / 1e6 / meter.wall_s:.1f}")
             finally:

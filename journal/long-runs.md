@@ -1,0 +1,91 @@
+# Reading pieces from a hard disk
+
+## Problem
+
+From the emulated hard disk a station sent data at 41 MB/s and parity at 16.5, and every contact had buffers of its own: 790 MiB with 60
+([measurements](contact-time.md)). Parity is the usual case, because the second relay gets it. Data piece i is the i-th range of the
+payload, so a stripe is 16 blocks that lie far apart, and each took a seek.
+
+## Options for parity
+
+| option | verdict |
+| --- | --- |
+| Send the pieces of a request stripe by stripe | Not built. It needs no cache, but changes the protocol, and a cut leaves 16 prefixes. |
+| Read the payload sequentially and add each run into 16 accumulators | Not built. By arithmetic each byte costs 32 accesses to memory, about 125 MB/s on a Pi 4. |
+| Read a window of 4 MiB from each piece | Chosen up to 18 stripes, where the whole payload is one sequential read. Beyond that a window ends inside a spool segment, and its checksums cost a second seek: 66 MB/s by arithmetic. |
+| One buffered reader for each piece, which reads to the end of a segment | Chosen for longer passes: 76 MB/s by arithmetic, in the same 64 MiB. |
+| Delete the parity cache | No. The first piece of a large payload needs all of it read, so the others must wait somewhere. |
+
+The cache now has one file for each piece. The page cache joins its blocks into long writes, and a sent piece is deleted at once.
+Only payloads above 72 MiB are computed ahead, since a smaller one costs one sequential read anyway.
+
+## What each change gains
+
+The mix, one run each on a busy VM, in the order in which I made them.
+
+| | data, MB/s | parity | station's seeks per GB | relay's flushes per GB |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 41 | 16.5 | 1,200 and 4,435 | 341 |
+| whole segments, one reader for each request, reads in turns; commits 10 times their duration apart | 54 | 52 | 539 and 478 | 133 |
+| preallocated spool files; a turn lasts up to 32 MiB; commits 20 times apart, also at a tick | 65 | 52 | 376 | 63 |
+| an offer window of 96 instead of 32 MiB (not kept) | | 56 against 51 | 357 | |
+| a pass frees its memory stripe by stripe (not kept) | | 51 against 51 | | |
+
+I expected the first step to reach 70. A trace of the device's requests showed why it did not: six acceptances had interleaved their spool
+files in extents of 4 MB. I did not separate the three changes of the next step.
+
+Data has since fallen to 60 MB/s and 435 seeks, on two seeds. A larger span budget does not restore it (439 seeks). Compression and the
+link's flow control both changed in between, and I did not find which is the cause.
+
+Parity that an idle station had computed ahead left at 56 MB/s, with both disks 75% busy (four files, one run). A link of 400 Mbit/s got 44 MB/s of
+uncached parity.
+
+The larger window gains only where the link outruns the disk. It would also take files from the background compression sooner, so I left it.
+
+## Memory
+
+All contacts share 32 MiB of spans, 84 MiB for passes and 16 MiB of finished parity. A request waits only for its own spans, and a pass
+runs on a goroutine of its own, so a stalled link holds nothing that another needs.
+
+| peak RSS with 60 contacts | MiB |
+| --- | --- |
+| 0.4.0 | 798 |
+| shared budgets of 48, 84 and 24 MiB | 346 |
+| the present budgets, and the collector's target set after each collection | 246 |
+| b64bdf57 on an idle VM, which also has later changes to the scheduler | 198 |
+
+The live heap in the second row was 163 MiB. The rest was garbage, because the target was set only every 5 s.
+
+## Short contacts
+
+A run on 62 machines collapsed with six overlapping contacts of 4 s and files of up to 3.7 GB. `measure.py windows` reproduces it.
+
+| | MB/s |
+| --- | --- |
+| 0.4.0 | 11.8 |
+| the design above | 15.6 |
+| a cut contact stops reading at once | 9.9 |
+| its pass goes on while others wait, and computes only their current pieces | 25.7 |
+| passes of 18 stripes while others wait; a cut transfer's digest chain is kept | 22.2 |
+| b64bdf57 on an idle VM, which also has later changes to the scheduler | 36 to 44 |
+
+**The obvious fix made it worse.** The oldest contact has the next pass, and is the next to be cut. Each pass loaded its 64 MiB and was
+cancelled. It had also been computing 112 rows for contacts that never got beyond their first piece. The fifth row is within the noise of
+the fourth; I kept it because the trace showed contacts that lingered for 12 s and resumes that read 50 MB again.
+
+The trace also showed the larger cause. The first relay was offered all 16 data indexes and took 1.7, and every later one was offered
+parity, of which an uncached block costs 16 reads. No reader can repair that choice.
+
+## Fast links
+
+The receiving goroutine also hashed and copied each block. A second one now does that: 7.8 to 8.7 Gbit/s on an idle VM, together with the
+changes above. Each piece still ends with a wait for that goroutine and a signature check. Hashing the blocks of a piece on several cores
+is the next thing to try.
+
+## What remains
+
+- **Seeks for each file:** its inode, its manifest and that page's checksums, the last segment's checksums, and the returns from those. With
+  files of 1.5 MB the station stays at 29 MB/s, as before. A bundle should read a batch in one run.
+- **Parity of a large payload that is not cached** is written and read again once it outgrows the page cache. By arithmetic that allows
+  25 MB/s. The VM's page cache hides this, and I did not measure it with little memory.
+- **The relay's reader** still has windows of 2 MiB and no turns. It was never the limit with one contact.
