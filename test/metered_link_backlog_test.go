@@ -67,3 +67,13 @@ func TestLinkCarriesOnlyTheExpeditedMembersOfABundle(t *testing.T) {
 		t.Errorf("%d files are delivered, expected 300", count)
 	}
 }
+
+func TestFirstLimitedContactSeparatesUrgentMembers(t *testing.T) {
+	f := newLinkFleet(t)
+	f.station.Start()
+	f.sendBacklog("raw")
+	f.sendFile("video", "urgent", 2_000_000)
+	f.sendFile("event", "urgent", 1000)
+	f.station.MustRun("connect", "--min-priority", "urgent", "--max-bytes-per-day", "1MB", "--hang-up", f.proxy.address)
+	f.waitForState("event", fleet.FileDelivered)
+}

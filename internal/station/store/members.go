@@ -52,6 +52,8 @@ func (b *Bundling) isOversize(bundle backlog.Bundle) bool {
 type memberTable struct {
 	bundling atomic.Pointer[Bundling] // nil until the first call of SetBundling
 	added    concurrency.Signal
+	// hadUrgentLink is [Bundling.HasUrgentLink] at the latest call of CloseBundles.
+	hadUrgentLink atomic.Bool
 
 	// The remaining fields are guarded by Station.mutex. totals is also part of Station.totals and Station.copies.
 	totals backlog.Totals
@@ -305,8 +307,12 @@ func (s *Station) CloseBundles(ctx context.Context, contact bundling.Contact) er
 	case conditions.IsBaseIncapable:
 		return s.backlog.Unbundle(s.backlog.GetPendingIDs().Subtract(s.backlog.GetHeldIDs()), math.MaxInt)
 	}
+	var err error
+	if hadUrgentLink := s.members.hadUrgentLink.Swap(conditions.HasUrgentLink); conditions.HasUrgentLink && !hadUrgentLink {
+		err = s.backlog.UnbundleUrgent(s.countOptionalRoom())
+	}
 	s.backlog.RetireBundles(conditions.isOversize)
-	err := s.backlog.CloseBundles(ctx, conditions.Policy, contact)
+	err = errors.Join(err, s.backlog.CloseBundles(ctx, conditions.Policy, contact))
 	if err != nil && (contact.IsOpen || contact.IsStarting) {
 		err = errors.Join(err, s.backlog.Unbundle(s.backlog.GetWaitingIDs(), s.countOptionalRoom()))
 	}

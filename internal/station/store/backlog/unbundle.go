@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"courier/internal/custody"
+	"courier/internal/format/manifest"
 	"courier/internal/station/store/directory"
 )
 
@@ -18,6 +19,13 @@ func (b *Backlog) Unbundle(ids custody.IDSet, maxCount int) error {
 func (b *Backlog) UnbundleSparse(ids custody.IDSet, maxCount int, minGainBytes int64) error {
 	return b.unbundleSelected(ids, maxCount, func(other *batch) bool {
 		return other.pending.FileCount > 0 && other.PayloadBytes-other.pending.SizeBytes >= max(other.pending.SizeBytes, minGainBytes)
+	})
+}
+
+// UnbundleUrgent is [Backlog.Unbundle] for the pending urgent members that are not held.
+func (b *Backlog) UnbundleUrgent(maxCount int) error {
+	return b.unbundleSelected(b.GetPendingIDs().Subtract(b.GetHeldIDs()), maxCount, func(other *batch) bool {
+		return other.Class.Priority == manifest.PriorityUrgent
 	})
 }
 
