@@ -46,8 +46,22 @@ and does nothing on FUSE. Neither was committed. 512 goroutines call `fsync` ins
 On tmpfs with 4 cores, the store alone delivers 21,600 members of 1 kB a second, at 107 us of CPU each. Plain manifests of 20 kB reach about 290 a second on the hard disk,
 because a contact offers only a window of files at a time.
 
+## Later runs
+
+The final code gives 33.1 to 36.4 MB/s for the mix in this setup, with about 400 seeks and 125 flushes a GB. I did not find what has changed since the 38.8. It gives 30.8 to 35.1 MB/s for 1.5 MB files, and 927 to 950
+files a second in `BenchmarkBundles`. Three attempts to reach 42 MB/s failed, and none was committed:
+
+| Change | Mix, MB/s | Flushes a GB |
+| --- | --- | --- |
+| none | 36.4 | 126 |
+| the deliverer pauses for 8 times its batch instead of 2, which delays acks by up to 16 s | 37.7 | 92 |
+| that, and a batch of deliveries takes the disk's turn: it lasts 0.3 s instead of 2, so there are more | 34.9 | 172 |
+| the fsyncs of contents wait for a common round every 2 s; every 4 s | 35.7; 36.1 | 117; 110 |
+
 ## What stands in the way
 
+- The write and the read-back of the mix take 20 s of the 27.6, so the ceiling is 50 MB/s. Flushes take 2.4 s, and seeks the rest.
+- On the VM's ext4, a member of 1 kB costs 580 us of CPU, against 140 on tmpfs. The base makes about 30 system calls for each, one of them an fsync.
 - The emulated disk is busy for 20 of the 25 s of the 20 kB run. A commit of ext4's journal takes 70 to 80 ms, and a delivery needs several: the content, the intents, the rename and the history.
   The intents could share the content's commit if they had the same batch.
 - The chunk table is at the end of a payload, so expansion starts when the payload is complete. A payload that does not fit in the page cache is written and read once more.

@@ -18,6 +18,11 @@ The log stays the authority, in its released format, and the table is a cache of
 No key is a hash, because a random index costs a page for each row. A duplicate is found through its path. The newest 8,192 entries stay in memory, so that one transaction serves them all.
 
 The price is a slower rebuild, which happens once at the upgrade: 9.1 us for each entry against 3.9, and a peak RSS of 108 MiB against 56 (`BenchmarkRebuild` with a million entries, busy VM). With 3.65 million it took 11.5 us and 105 MiB.
+
+That benchmark had one directory, and misled me. Day files continue 10,000 directories in turn, and then each row changed another page: 23.7 us, and `BenchmarkHistory`, whose 365 runs each claim every
+directory, had not started after four minutes. Inserts in the order of the keys give 13.3 us and 86 s. Half of those rows are `claims`.
+A listing of one day takes 0.18 s against 0.10, because each entry's lookup is a transaction. Searches are unchanged within the noise.
+
 `BenchmarkDelivery` did not change within its noise. The checkpoint is rewritten whole in each transaction, and grows with stations times days. It should become rows before a fleet has 500 stations for a year.
 
 ## Seams for later work
