@@ -160,3 +160,17 @@ func TestSlowUplinkMeasuresItsRateAndReservesOneSliceAtATime(t *testing.T) {
 		t.Error("the uplink is still up after its contact")
 	}
 }
+
+func TestUplinkIsBusyWhileItsFirstSliceIsOpen(t *testing.T) {
+	f := newTestFleet(t, "utility")
+	gateway := f.restartNode(f.addRelay(), func(c *scheduler.Config) { c.Kind = fleet.KindGateway })
+	f.acceptFile(16, manifest.PriorityNormal)
+	f.runContact(f.station, gateway, unlimited)
+	if gateway.HasUplinkBeenBusy(f.now + 600) {
+		t.Error("the uplink has been busy before its first contact")
+	}
+	f.openLink(gateway, f.base).transferPieces(1)
+	if !gateway.HasUplinkBeenBusy(f.now + 600) {
+		t.Error("the uplink has not been busy although a slice has been open for 600 s")
+	}
+}

@@ -44,6 +44,15 @@ func (c *Contact) measureUplink(now fleet.Time) {
 	}
 }
 
+// HasUplinkBeenBusy reports whether transfers have been open on the uplink for minUplinkSeconds in all, up to now.
+func (s *Scheduler) HasUplinkBeenBusy(now fleet.Time) bool {
+	seconds := s.uplink.busySeconds
+	if s.uplink.busySince != 0 {
+		seconds += float64(max(now-s.uplink.busySince, 0))
+	}
+	return seconds >= minUplinkSeconds
+}
+
 // GetUplinkSlice returns the size of an offer on the uplink, and whether the open offers leave room for another. The base
 // reserves what it admits, so a slow uplink would otherwise keep files from a faster one.
 func (c *Contact) GetUplinkSlice() (sliceBytes int64, hasRoom bool) {

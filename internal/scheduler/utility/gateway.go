@@ -15,7 +15,7 @@ const (
 	// uplinkPlanHours is the link time for which a gateway plans.
 	uplinkPlanHours = 1
 	// shortQueueSeconds is the queue of an uplink that no vehicle can overtake.
-	shortQueueSeconds = 2 * secondsPerHour
+	shortQueueSeconds = secondsPerHour
 )
 
 // computeUplinkArrival returns the probability that a link which can carry capacityBytes reaches the byte behind queuedBytes.
@@ -60,8 +60,14 @@ func (p *planner) isUplinkSooner() bool {
 		return false
 	}
 	uplink := s.Ledger().GetUplink(s.Config().Self)
-	// A link without a rate has never been busy for long.
-	return uplink != nil && uplink.IsUp && (uplink.BytesPerSecond == 0 || uplink.BytesPerSecond > s.FileBytes()/shortQueueSeconds)
+	switch {
+	case uplink == nil || !uplink.IsUp:
+		return false
+	case uplink.BytesPerSecond == 0:
+		// A fast link has no rate because it is never busy for long, and a slow one because its first slice is still open.
+		return !s.HasUplinkBeenBusy(p.contact.Now())
+	}
+	return uplink.BytesPerSecond > s.FileBytes()/shortQueueSeconds
 }
 
 // isUplinkFull reports whether the contact is an uplink on which only urgent files may be offered.
