@@ -58,8 +58,11 @@ func TestMembersCloseDuringAContactOverALinkThatCarriesThem(t *testing.T) {
 
 func TestLinkCarriesOnlyTheExpeditedMembersOfABundle(t *testing.T) {
 	f := newLinkFleet(t)
-	f.configureLink(scheduler.MinPriorityUrgent, 10_000_000, nil).Start().Wait(api.ConditionContactDone)
+	f.configureLink(scheduler.MinPriorityUrgent, 10_000_000, nil).Start()
+	f.sendBacklog("earlier") // Every file of the next one is then a member.
 	f.sendBacklog("raw")
+	f.station.MustRun("connect", f.proxy.address) // The start of a contact closes the bundle.
+	f.station.Wait(api.ConditionContactDone)
 	f.base.MustRun("request", "expedite", "--standing", "ridge/raw/[4-6]*")
 	clitest.WaitUntil(t, "300 files are delivered", func() bool { return f.station.GetStatus().DeliveredFiles >= 300 })
 	f.station.Wait(api.ConditionContactDone)

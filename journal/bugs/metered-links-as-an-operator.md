@@ -9,7 +9,7 @@ the program, on a 32-core VM with a load of 120 to 200.
 | --- | --- | --- | --- |
 | An urgent file at a connected station with 1,200 small pending files | not in 30 s, and nothing would have sent it | 0.3 s | It became a member. A limited contact closed no bundle, and a member caused no dial. |
 | Three urgent files of 1 kB beside one of 2 MB, budget 1 MB | none | all three | They shared a bundle, which fits only as a whole. |
-| 300 of 1,500 members expedited, budget 3 MB | none | those 300 | Their bundle was raised instead. With a larger budget it would have taken the others along. |
+| 300 of 1,500 members expedited, budget 3 MB | none | those 300 | Their bundle was raised instead. With a larger budget it took the others along: 1,059 files for 300. |
 | 15 crashes of a base with the station in `peers`, 100 kB | 170 kB | 98 kB | The redialer checked no budget, and its pause was in memory. |
 | Another name of the address: 10 restarts and 10 `connect`, 100 kB | 192 kB | 97 kB | Only the handshake showed that it was the link. |
 | 40 crashes during handshakes, 50 kB | 206 kB | 32 kB | The lease began with the session. |
@@ -49,6 +49,7 @@ The first three have tests that are expected to fail.
 | budget, with crashes and both ends dialing | 90 and 700 kB | 96% each |
 | goodput, 0.8 s, an outage of 6 s every 31 to 53 s, files of 210 to 230 s | 9.6 kbit/s | 0.70, 0.75, 0.78, 0.83, 0.97 |
 | the same, every 37 s | 33 kbit/s, 300 kbit/s, 2 Mbit/s | 0.99, 0.91, 0.85 |
+| the same, every 43 s, a file of 150 s | 2 Mbit/s | 0.97 |
 | 5 s, a queue of 15 s, an outage every 47 s, 90 kB | 2.4 kbit/s | 2.09 (514 s) |
 
 ## What held
