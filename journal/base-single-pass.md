@@ -61,7 +61,7 @@ files a second in `BenchmarkBundles`. Three attempts to reach 42 MB/s failed, an
 ## What stands in the way
 
 - The write and the read-back of the mix take 20 s of the 27.6, so the ceiling is 50 MB/s. Flushes take 2.4 s, and seeks the rest.
-- On the VM's ext4, a member of 1 kB costs 580 us of CPU, against 140 on tmpfs. The base makes about 30 system calls for each, one of them an fsync.
+- On the VM's ext4, a member of 1 kB costs 580 us of CPU, against 140 on tmpfs. The base makes about 30 system calls for each, and the fsync takes half of that time.
 - The emulated disk is busy for 20 of the 25 s of the 20 kB run. A commit of ext4's journal takes 70 to 80 ms, and a delivery needs several: the content, the intents, the rename and the history.
   The intents could share the content's commit if they had the same batch.
 - The chunk table is at the end of a payload, so expansion starts when the payload is complete. A payload that does not fit in the page cache is written and read once more.
