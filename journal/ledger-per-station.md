@@ -116,8 +116,9 @@ The two losers were a few lines each and were not committed.
   lapses. Before 8f9dda54 a vehicle of `regional` knew 200 profiles after 12 hours. No longer run was measured. Dropping the authors that no longer
   concern a node, between contacts, is the next step.
 - **Subscriptions spread.** A vehicle serves the stations of every peer that seems further from the base, and each station then brings an estimated 30 relays.
-- **A relay's own index** takes about 300 to 500 bytes a unit. With 16 pieces of each of 30,000 units and 60 holders it peaks at 96 MiB. With 100,000 it peaked at 211 MiB,
-  and at 140 MiB without any other holder, before 096410e3. That was not measured again.
+- **A relay's own index** takes about 300 to 500 bytes a unit. With 16 pieces of each of 30,000 units and 60 holders it peaks at 96 MiB. With 100,000 it peaks at 122 MiB
+  (`full_relay.py`), and did at 211 MiB before 096410e3. Its CPU time for each 64-byte piece that it sends doubled between those two runs. More frequent
+  collections are the likely cause, but that was not isolated, and other changes lie between them.
 - **A restarted station gets its catalogue back** from each relay that knew its previous run, at 7 bytes a file.
 - **A request beyond a million ranges** travels in part, with a warning, and its rest is lost if the base restarts. It should be refused when it is made.
 - In a fleet of over 16 nodes, only a node that meets the base tells it of enrolled nodes that never had a contact.
