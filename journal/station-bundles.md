@@ -1,7 +1,83 @@
-# Bundles at the station
+# Members and bundles at the station
 
-A station keeps the small files of a long backlog as rows of a table and sends them in bundles. [The format page](../docs/formats/station.md) describes its files.
+## The problem
+
+Release 0.4.0 has a `source` of about 640 bytes in memory for each pending file, seals and signs a manifest for each, and tells the scheduler and
+every peer of each. 300,000 files of 128 bytes took 569 MiB at the peak and 620 us of CPU each, and 3 million took 6.4 GB. The store has 239 methods that
+assume one ID, one manifest and one spool extent for each file: deltas, increments, replacements, repairs, kept copies, resends and revocations.
+
+## The decision
+
+A small file that arrives while 256 are pending becomes a **member**. It is a row of `versions.db` and one number of an ID range, and nothing else knows of it
+until its bundle closes. [The format page](../docs/formats/station.md#members-and-bundles) has the files.
+
+| question | choice | the other option |
+| --- | --- | --- |
+| Which files? | Up to 4 MiB, beyond 256 pending | All small files. A short backlog then loses catalogue entries, deltas and exact scheduling, and gains under 100 kB a contact. |
+| Where is a member's state? | Derived from ID sets: pending, waiting, and each bundle's members. Rows never change. | A state column. Each ack would write a row, and the table could disagree with the history after a crash. |
+| When does it get its ID? | At its group commit, so that a spool file is one ID range | At its read. Concurrent acceptances then interleave, and the sets grow with the files. |
+| What is a bundle? | A member table and a list of spool extents | A copy. It writes each byte twice, and needs space when the disk is full. |
+| Repairs, resends, expediting, a bad member? | One rule: the batch is **unbundled**, and its files travel alone under their own IDs | A second implementation of each for rows |
+| Migration? | None. A batch is a spool file of 0.4.0 whose entries have no manifest, which that release already reads for resends. | Converting `index.log`. It needs space, crash tests and a rule for the trial, and a rollback would need the reverse. |
+
+So `index.log` and the `source` graph remain, for large files and short backlogs. The plan to replace them by the table was not carried out.
 
 ## Measurements
 
-See [the current figures](../docs/measurements.md#many-small-files).
+`bench/count/throughput.py` and `station_backlog.py`, on tmpfs. What each step gained in the acceptance of 200,000 files of 1 kB, on 4 cores of a busy 32-core VM:
+
+| step | files a second | us of CPU a file | store bytes a file |
+| --- | --- | --- | --- |
+| release 0.4.0 | 6,238 | 534 | 6,585 |
+| members: no seal, signature or scheduler entry | 9,825 | 260 | |
+| a source of up to 64 KiB is read in one timed call, and 512 fixed workers keep their stacks | 23,421 | 111 | 1,876 |
+
+[The current figures](../docs/measurements.md#many-small-files) are 1 to 4% behind `rsync -a` in each of three trials. Acceptance takes 9 s of the 18, the relay 0.4 s, and the base 8.3 s.
+On the busy VM, whose CPU runs `rsync` faster, courier did 7,115 to 10,513 files a second and `rsync` 16,165 to 18,189.
+
+The last steps were a limit on the short files that contend for the store's mutexes (`0b22de0c`), and a shared `statfs` with shorter results (`a0e9d6e4`). Together they took the
+station's CPU from 141 (127–150) to 125 (114–127) us a file on the idle VM. Their gain in files a second, 1.5%, is within the noise. A histogram without a dependent load made
+`isNoise` slower, and was dropped.
+
+Acks cost the station 23 us each, and 400,000 of them did not raise its peak. The same watch of a million files took 2,693 MiB and 97% of a core with 0.4.0.
+A watch of 10 million was not run. After a restart, the first contact of the watch took 26 s to be done, against 6 s for 10 million sent files; the cause was not examined.
+
+## Failures and wrong guesses
+
+- **Cryptography was only half of the cost.** Without it, the stall watch of each system call, the freezing of the source and the growth of a new stack for each file were the other half.
+- **A fast fsync makes small batches.** On tmpfs most commits had a few files, and each spool file costs 12 KiB. A batch of members now stays open while each millisecond adds a file.
+- **No member arrives before its whole bundle.** Over contacts of 144 kB, bundles of 64 MiB delivered no file in a fault case. With `LimitToContacts` it delivers 847.
+  The first version of that limit retired a one-member bundle as oversize and closed it again, without end.
+- **A station that lost its store** took its members for unrecoverable, because the fleet knows only the bundle's ID. Bundles now have catalogue entries.
+- **Relays carry a bundle of a revoked key,** because a cut-off is a file ID. The cut-off is applied to each member.
+- **A later trial of the base** withdrew its mark of support, which would have unbundled every backlog of the fleet. The mark now stays.
+- **Trials of array codecs took 200 us on any binary file,** even of 128 bytes.
+- **The pause between scans grew with the time for acceptance,** so the last 32,768 files of an archive waited over five minutes.
+- **The status page listed every file:** 16.8 s at 3 million. It and the list of days now get one row for each bundle and five seconds.
+
+## Where one ID meant one file
+
+| place | now |
+| --- | --- |
+| acks, expiries, the history | by member ID; a bundle is settled by its own ack or expiry |
+| scheduler, relays, holders, reasons | by bundle ID; `Station.GetPayload` maps a member to its bundle |
+| coverage and days | by ID ranges for each date (`member_days.go`) |
+| catalogue | the bundles, and a window of 16,384 members |
+| totals, metrics, the page | sums of batches (`Backlog.ListGroups`, `Backlog.Summarize`) |
+| `files`, `expire` and `expedite` with a pattern | **scan all pending rows**, at 0.7 us each, because a pattern can match below any directory |
+| `revoke --keep-known-files` | **misses the members** that the catalogue lacks |
+| the answer to a restored base | **collects all pending versions in memory** (`version_list.go`); restore by import will replace it |
+| a new key | holds the waiting members beyond a cut-off (`member_keys.go`). **A revocation that its first contact does not bring within 5 s comes too late.** |
+| a relay's `status` and `files` | **count a bundle as one file,** because its header has no member count |
+
+## What stands in the way
+
+- **Acceptance takes about 100 us, and `rsync` 30 to 60 us a hop.** 15 us are system calls (a lease, two reads that detect a writer, two stats, `statfs`), 20 the allocator and the collector,
+  16 the test for compressibility, 13 SQLite, and 25 JSON in both processes. One `Accept` call for a list of files would share most of them. `send` also walks the whole tree, for about 1 s, before it offers a file.
+- **Unbundling costs the memory of 0.4.0.** A base that is rolled back, or a resend of millions of kept copies, reaches that.
+- **A trickle makes one spool file for each member:** 12 KiB on disk and about 200 bytes of memory. Nothing merges them yet.
+- **Files that were pending before an upgrade** stay single, and so do compressible files above 256 KiB whose compression is deferred.
+- **Only cut contacts of the station limit a bundle.** A slow link that is never cut, or a poor link further on, does not.
+- **Interleaved priorities** divide the ID sets at each batch.
+- **`store.Station` is still one large type.** Only `blockdiff`, `tips`, `directory`, `quota`, `versions` and `backlog` left it in this work. Acceptance and the inventory share its mutex.
+- **Restore by import is not built.** An imported version can be a history entry, so the table needs no new column.
