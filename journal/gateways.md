@@ -60,5 +60,8 @@ queue at the base, and a fast one delivered 1 of 10 files. That led to change B.
 A later shortcut offered vehicles nothing while an uplink had no rate. A slow one has none until its first slice is confirmed, so
 a test delivered 0 of 10 files in 3 of 5 runs. The shortcut now ends after 10 s of open transfers, or at a queue of an hour.
 
+With 5 or 6 emulations on 2 cores, that test still fails in about 1 of 100 runs. In the one that I examined, the fast gateway had
+18 MB and delivered 12, while the slow uplink was busy to the end. I suspect that it had reserved more than two slices' time, before its rate was right.
+
 In a run with 500 stations and 2,000 vehicles, a gateway spent 43% of its core on plans, mostly comparing all pairs of vehicles. A forecast
 now has at most 96 vehicles around its contact, and takes 6 ms to sample at that size. Its effect on latency in such a fleet is not measured.

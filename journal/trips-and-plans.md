@@ -17,6 +17,9 @@ Commit 8bb37120, on seeds from 11.
 | a plan that is 7 hours late, or names the wrong vehicles | 32 | -0.6% ± 0.8 | -14% | +9% | +2.2% | +38% | at most +3% |
 | trips, stays and an hourly link of 100 MB | 36 | -15.7% ± 2.5 | -49% | +1% | -19.9% | +25% | -25% |
 
+Without any new input, `byte_p99` changes by -0.2% ± 0.5 on 36 fleets, from -7 to +9%, and `byte_p50` by +1.1% ± 0.4. The CPU time is 23% higher. All CPU
+figures compare runs under different loads of the machine, and include the other changes since 0.4.0.
+
 **Trips gain nothing on average.** The 3.4% ± 2.1 on the tuning seed did not repeat, and two emulations on real processes show no gain either.
 
 **A plan does not foresee what sets the tail,** which is breakdowns and cancellations. `cgr` knows those too, and gains only 12% on `timetable` and `satellites`.
