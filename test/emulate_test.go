@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"courier/internal/cli/clitest"
 	"courier/internal/evaluation/emulator"
 	"courier/internal/evaluation/scenario"
+	"courier/internal/scheduler/bundling"
 )
 
 // The node indexes of a shuttle scenario.
@@ -92,6 +94,21 @@ func TestEmulatedContactCarriesRateTimesDuration(t *testing.T) {
 	if result := emulateScenario(t, s, 0); result.StationLinkBytes > 2.5e6 || result.StationLinkBytes < 2.45e6 {
 		t.Errorf("station_link_bytes = %d, expected 2.45 to 2.5 MB", result.StationLinkBytes)
 	}
+}
+
+func TestEmulatedRelayKeepsBundlesAfterACrashAndAnotherAck(t *testing.T) {
+	s := newShuttleScenario(1, slices.Repeat([]int64{100}, 2*bundling.NewPolicy().MaxSingleCount)...)
+	for index := 1; index < len(s.Files); index++ {
+		s.Files[index].TimeSeconds = 1700 // The first relay has the ack of the first file, and the second takes the others.
+	}
+	s.Contacts = append(s.Contacts, scenario.Contact{StartSeconds: 2200, EndSeconds: 2300, NodeA: shuttleRelay, NodeB: shuttleRelay + 1, MbitPerSecond: 0.08})
+	// Each fault makes the emulator list its node: the relay's pieces before and after that ack, and then the station's bundles.
+	s.Faults = []scenario.Fault{
+		{TimeSeconds: 2150, Node: shuttleRelay + 1, Kind: scenario.FaultCrash, DurationSeconds: 5},
+		{TimeSeconds: 2350, Node: shuttleRelay + 1, Kind: scenario.FaultCrash, DurationSeconds: 5},
+		{TimeSeconds: 2400, Node: shuttleStation, Kind: scenario.FaultCrash, DurationSeconds: 5},
+	}
+	emulateScenario(t, s, len(s.Files))
 }
 
 func TestEmulatorDeliversDespiteEveryFault(t *testing.T) {

@@ -187,6 +187,9 @@ MUTATIONS = {
         "push/readback.go", "config.FormatChanges(s.core.Config)", "config.FormatChanges(config.Default())", "the base shows", "push"),
     "enrollment-pushes-ignored": Mutation(
         "push/initial.go", "index < len(s.initial) &&", "false &&", "a replaced relay", "push,new-relay"),
+    "relay-drops-bundles": Mutation(
+        "relay/store", "range iterateCandidates() {\n\t\tif s.index.files[id] != nil && isSettled(id) {",
+        "range s.index.files { if isSettled(id) || id.IsBundle() {", "P4 a node keeps its pieces", "bundles"),
     "ack-before-group-commit": Mutation(
         "base/group", "isRefused = r.node.Propose(p.command) != nil",
         "r.output.Commands = append(r.output.Commands, Command{r.log.GetEnd().Index + 1, p.command}); isRefused = r.node.Propose(p.command) != nil",
