@@ -17,6 +17,8 @@ from pathlib import Path
 from harness import Fleet, Node, PhaseMeter, limit_link_rate, limit_port_rates, remove_node, run_contact, wait_until
 
 DIAL_DURATION_S = 2
+# A contact that times out is not dialed again, so its files never arrive.
+DELIVERY_TIMEOUT_S = 120
 
 
 def send_signal(nodes: list[Node], signal_number: int) -> None:
@@ -49,7 +51,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_benchmark(args: argparse.Namespace) -> None:
-    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(16) as pool:
+    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(24) as pool:
         fleet = Fleet(args.binary, Path(name), args.policy)
         try:
             measure_unloading(args, fleet, pool)
@@ -89,7 +91,7 @@ def measure_unloading(args: argparse.Namespace, fleet: Fleet, pool: ThreadPoolEx
                 for dial in dials:
                     dial.result()
                 for station, file_count in measured:
-                    wait_until(lambda: len(list_delivered(station)) == file_count)  # noqa: B023
+                    wait_until(lambda: len(list_delivered(station)) == file_count, DELIVERY_TIMEOUT_S)  # noqa: B023
     finally:
         send_signal(relays, signal.SIGCONT)
     waits_s = [max(path.stat().st_ctime for path in list_delivered(station)) - start_time for station, _ in measured]

@@ -201,6 +201,7 @@ func (c *Contact) handlePayloadResult(result payloadResult) {
 		c.receiver.endRequest(result.isAborted)
 		c.receiver.payloadBytesAtRequestStart = result.totalBytes
 		c.publishExpectedBytes()
+		c.passTurn()
 	}
 }
 

@@ -105,6 +105,17 @@ func (c *Contact) publishExpectedBytes() {
 	c.turn.expectedBytes.Store(r.payloadBytesAtRequestStart + r.pendingBytes)
 }
 
+// passTurn frees the slot of a contact that has received all that it requested, without waiting for the next periodic update.
+func (c *Contact) passTurn() {
+	if member := c.turn.member; member != nil && !c.receiver.expectsPayload() {
+		c.node.WithState(func(s *node.State) {
+			if member.HasSuccessor() {
+				c.node.UpdateTurns(s)
+			}
+		})
+	}
+}
+
 // mayAnswer reports whether the oldest unanswered offer has its turn. Answers keep the order of the offers, so an
 // urgent one also releases those before it.
 func (c *Contact) mayAnswer() (mayAnswer bool) {

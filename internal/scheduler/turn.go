@@ -9,6 +9,8 @@ import (
 const (
 	// baseSlotCount relays always unload together, which keeps the base's cores and its disk queue full.
 	baseSlotCount = 8
+	// In a crowd, baseSlotShare of the relays do. A fast base would be finished before its trials had found that many.
+	baseSlotShare = 0.125
 	// The base serves the smallest load first, but counts a load only as a later arrival, so that none waits for ever.
 	// A load of halfDelayBytes counts as half of maxLoadDelaySeconds.
 	maxLoadDelaySeconds, halfDelayBytes = 120, 256 << 20
@@ -31,7 +33,7 @@ type turnState struct {
 
 func newArbiter(role fleet.Role) *turns.Arbiter {
 	if role == fleet.RoleBase { // It counts received bytes, which no buffer inflates, so it can rely on a smaller gain.
-		return turns.New(turns.Options{MinSlotCount: baseSlotCount, MinGainShare: 0.25, AsksPeersToYield: true})
+		return turns.New(turns.Options{MinSlotCount: baseSlotCount, MinSlotShare: baseSlotShare, MinGainShare: 0.25, AsksPeersToYield: true})
 	}
 	return turns.New(turns.Options{MinSlotCount: 1, MinGainShare: 0.5, AsksPeersToYield: role == fleet.RoleStation})
 }

@@ -63,8 +63,9 @@ func (s *schedule) postpone(now time.Duration) {
 // prober finds the smallest number of slots that has the node's full throughput, and whether peers must yield. It
 // compares a sample of the accepted setting with one of a changed setting.
 type prober struct {
-	options  Options
-	accepted setting
+	options      Options
+	minSlotCount int
+	accepted     setting
 	// trial is the zero value between trials.
 	trial            setting
 	trialSampleCount int
@@ -103,12 +104,13 @@ func (p *prober) getSetting() setting {
 	return p.accepted
 }
 
-// limitTo forgets what was learned about more than memberCount contacts.
-func (p *prober) limitTo(memberCount int) {
-	p.accepted.slotCount = min(p.accepted.slotCount, max(memberCount, p.options.MinSlotCount))
+// setMemberCount forgets what was learned about more contacts.
+func (p *prober) setMemberCount(memberCount int) {
 	if memberCount <= 1 {
 		*p = newProber(p.options)
 	}
+	p.minSlotCount = max(p.options.MinSlotCount, int(p.options.MinSlotShare*float64(memberCount)))
+	p.accepted.slotCount = max(min(p.accepted.slotCount, memberCount), p.minSlotCount)
 }
 
 // advance adds the bytes that have moved under the previous assignment, whose summary is l.
@@ -178,8 +180,8 @@ func (p *prober) startDueTrial(now time.Duration, rate float64, l load) {
 	case p.options.AsksPeersToYield && l.primarySlots > 0 && isPeerTrialDue:
 		trial.arePeersYielding = !trial.arePeersYielding
 		p.startTrial(now+peerSettleDuration, trial, rate)
-	case runningCount > p.options.MinSlotCount && now >= p.lowerings.dueAt:
-		trial.slotCount = max((runningCount+1)/2, p.options.MinSlotCount)
+	case runningCount > p.minSlotCount && now >= p.lowerings.dueAt:
+		trial.slotCount = max((runningCount+1)/2, p.minSlotCount)
 		p.baselineActiveCount, p.hasStopped = l.countActive(), false
 		p.startTrial(now+settleDuration, trial, rate)
 	}

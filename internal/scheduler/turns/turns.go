@@ -73,6 +73,9 @@ type Member struct {
 // GetTurn returns the result of the latest [Arbiter.Update].
 func (m *Member) GetTurn() Turn { return m.turn }
 
+// HasSuccessor reports whether another contact waits for a slot.
+func (m *Member) HasSuccessor() bool { return m.arbiter.load.waitingCount > 0 }
+
 // SetYield reports the [Turn.PeerMustYield] of the contact's peer. The next [Arbiter.Update] applies it.
 func (m *Member) SetYield(mustYield bool) { m.mustYield = mustYield }
 
@@ -106,8 +109,9 @@ func (m *Member) hasDemand() bool { return m.demand.PrimaryBytes+m.demand.Second
 
 // Options adapts an [Arbiter] to the role of its node.
 type Options struct {
-	// MinSlotCount contacts always run together.
+	// MinSlotCount contacts always run together, or MinSlotShare of all if that is more.
 	MinSlotCount int
+	MinSlotShare float64
 	// MinGainShare is the share of further contacts' bytes that must add to the node's throughput for them to keep running.
 	MinGainShare float64
 	// AsksPeersToYield enables [Turn.PeerMustYield].
@@ -143,13 +147,14 @@ func New(options Options) *Arbiter { return &Arbiter{prober: newProber(options)}
 func (a *Arbiter) Join(getDemand func() Demand, onChange func()) *Member {
 	m := &Member{arbiter: a, getDemand: getDemand, onChange: onChange, turn: Turn{MayStartPrimary: true, MayStartSecondary: true}}
 	a.members = append(a.members, m)
+	a.prober.setMemberCount(len(a.members))
 	return m
 }
 
 // Leave removes a contact. The slots that only it has needed go too, because the next contacts may use other links.
 func (a *Arbiter) Leave(m *Member) {
 	a.members = slices.DeleteFunc(a.members, func(other *Member) bool { return other == m })
-	a.prober.limitTo(len(a.members))
+	a.prober.setMemberCount(len(a.members))
 }
 
 // Update measures the throughput and assigns the turns. now is monotonic. It reports whether contacts compete, in
@@ -186,7 +191,7 @@ func (a *Arbiter) Assign(isSaturated func(running []*Member) bool) {
 	slices.SortStableFunc(ordered, func(x, y *Member) int {
 		return cmp.Compare(min(y.demand.PrimaryBytes, 1), min(x.demand.PrimaryBytes, 1))
 	})
-	slotCount := a.prober.options.MinSlotCount
+	slotCount := a.prober.minSlotCount
 	for slotCount <= len(ordered) && !isSaturated(ordered[:slotCount]) {
 		slotCount++
 	}
