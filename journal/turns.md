@@ -33,3 +33,27 @@ All with `bench/contacts/measure.py first-copy` on 400 Mbit/s, or with the tests
 - **A lowering is over when few slots are occupied.** Five slow, separate links with less than 4 MiB each counted as three slots, and the
   prober went down to one while all five were still sending. It now counts the contacts that have stopped.
 - **A trial may follow a trial.** At the base, each failed raise admitted relays that were still sending at the next one, until all ran.
+- **A refusal is always revisited.** A contact without a demand lost its turn, the updates stopped because nothing competed, and its next small demand waited for ever.
+- **A station can withdraw its request to yield.** Not over a link that has gone silent, which stalled the sliced emulator. The request is now a lease of 2 s.
+- **Eight slots fill any base.** 240 loads of 11 MB took 4.0 s on an unlimited link, against 1.8 and 2.3 s without turns, because a load lasted about as long as
+  an update. With an eighth of the relays, and an update at the end of each load, they take 2.0 and 2.9 s.
+
+## Large files
+
+- **Help beside transfers with a gain**, for files from 512 MiB, raised `byte_p99` by 1.3% (standard error 0.5%) on 38 `random` fleets, seeds 401 to 440, with
+  `--merge-below 500MB`. That version is 13a35729. Help now replaces only spare transfers, and those of a fleet without a history.
+- **A cut left its unsent data indexes issued**, so later relays got parity, which costs a read of the whole file. They now return, and a contact whose turn has come takes them
+  from those that wait. In a first version of that, `measure.py windows` went from 26 to 31 MB/s, in one run each.
+- Both together change `byte_p99` by +0.7% (standard error 0.5%, single fleets 0.95 to 1.14) on the same fleets with `--merge-below 1GB`. Turns change nothing there, because those nodes share nothing.
+- Contacts that follow each other already completed a file before they repeated one. `testdata/new_fleet.txt` now records that.
+
+## Results and what is left
+
+docs/measurements.md has the figures. At 1 Gbit/s without turns, 12 of the 240 contacts at the base ended with a read error and were not dialed again, so that run has no last relay.
+
+- **A mesh of 60** had 414 of 747 MB exposed after 40 s, when the station had sent 1,138 MB and the relays 592 MB. Its 3,540 contact ends drove the VM's load to 450. My guess is that
+  noise of that size passes the trials. It needs a quiet machine, or one machine for each relay, and a trace of `prober.advance`.
+- **Separate links** lose about 5% in a contact of 19 s, to the first second or two of trials.
+- **A base that is limited by its CPU or disk** did not show the order in its acks, in runs of 2 to 3 s. Turns order only the receiving. The store then delivers in batches with
+  pauses of up to 4 s, which I suspect but did not isolate. A longer run on a hard disk is the next measurement.
+- **Relays of release 0.4.0** do not yield, and no trial sees two relays that share the air with a node which neither is connected to.
