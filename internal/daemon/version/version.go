@@ -3,7 +3,7 @@ package version
 
 import "runtime/debug"
 
-// Release is the version of the first section of CHANGELOG.md.
+// Release is the version of the first numbered section of CHANGELOG.md.
 const Release = "0.4.0"
 
 // String returns Release, followed by the abbreviated commit hash when the
