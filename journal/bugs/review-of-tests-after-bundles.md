@@ -14,7 +14,7 @@ that matches pieces to files by ID passes silently once the pieces have another 
 | `TestUnreadableIndexIsRebuilt`, `TestRevertToALostVersionRestoresItAndTakesThePath`, `TestAckOnAFullDiskLeavesARecordOfEachID` | d6614a8d moved a fuzz test, and deleted the rest of its file. | Restored unchanged. They pass. |
 | `contact_done_before_refused_old_files_are_accepted` | One piece of a bundle counted as all of its members. | It needs k pieces. |
 | `history_check.py` | Its new copy undid 9a9faa96: an interrupted send excused a new ID without having stored a version. | That condition is back. |
-| `mutate.py` | `hook-destination` no longer compiled. `false-protection` matched two files, as it did in 0.4.0. | All 73 mutations compile. They were not run. |
+| `mutate.py` | `hook-destination` no longer compiled. `false-protection` matched two files, as it did in 0.4.0. | All 74 compile. 55 were run, and each was detected. The other 19 need real processes. |
 | `test/release` | It had no store of 0.4.0. | The three tests of 0.3.0 also run on the stores that 0.4.0 wrote. |
 
 The mutant `relay-drops-bundles` frees every bundle at any ack. In seeds 0 to 24 with bundles, the rule for pieces caught it in no history before the
@@ -48,6 +48,7 @@ Two wrong guesses:
 | `TestFloodsShareTheLimitsOfANode` lost its case for the base | The limit on the number of hints is gone. No test fills the base's limit of 1 GiB, as before. |
 | The tests of the history's tables, of the parity cache and of recoding | Ported to the new mechanisms with the same faults. Keys can no longer collide. |
 | The simulation's two new features | They come last in the draw, so each seed keeps its other features. |
+| The test of improved photos waits for half the savings | Its smaller photo is only half a scan. |
 | New expected failures | All are new cases. The two of a restored base also fail on 0.4.0. The two of metered links concern a new feature. |
 | `TestEveryJournalEntryIsIndexed` is deleted | So is the index. |
 
@@ -63,6 +64,7 @@ All were on a busy 32-core VM.
 | With bundles, from 7100000 | 3a15df2c | old | 300 of 300 |
 | With bundles, from 7200000 | 3a15df2c | first repair | 398 of 400: 7200107 above, and 7200378 |
 | With bundles, from 7300000 | 3a15df2c | repaired | 2,000 of 2,000 |
+| Simulation, from 7400000 | c4a3f551 | repaired | 1,500 of 1,500 |
 
 **Seed 7200378 is an open bug: `recover` never finishes.** The base loses its disk twice and is restored twice, the station is restored, and the hook moves files away.
 `recover` requests a resend that was unconfirmed and has left `versions/`. The base drops the answer as identical to an earlier delivery, and three requests stay open.
