@@ -40,6 +40,8 @@ type Secret struct {
 	// MemberTableBytes is the size of the member table that starts the payload of a bundle, and 0 for any other
 	// payload. SHA256 is then the hash of that table, and only Key is also set.
 	MemberTableBytes int64
+	// DataSet is empty unless the file is the marker of a data set. Package dataset decodes it.
+	DataSet string
 }
 
 // IsBundle reports whether the payload is a bundle, which package bundle describes.
@@ -138,6 +140,11 @@ var secretExtensions = []secretExtension{
 		isPresent: (*Secret).IsBundle,
 		appendTo:  func(b []byte, s *Secret) []byte { return wire.AppendSize(b, s.MemberTableBytes) },
 		readFrom:  func(d *wire.Decoder, s *Secret) { s.MemberTableBytes = d.ReadSize() },
+	},
+	{
+		isPresent: func(s *Secret) bool { return s.DataSet != "" },
+		appendTo:  func(b []byte, s *Secret) []byte { return wire.AppendBytes(b, s.DataSet) },
+		readFrom:  func(d *wire.Decoder, s *Secret) { s.DataSet = d.ReadString() },
 	},
 }
 

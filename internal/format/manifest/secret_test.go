@@ -14,7 +14,7 @@ import (
 
 // extendedSecret has every optional field, at its largest.
 var extendedSecret = Secret{
-	Path:         strings.Repeat("p", MaxPathBytes),
+	Path:         strings.Repeat("p", MaxPathBytes/2),
 	Version:      math.MaxUint64,
 	ModTime:      time.Unix(1<<40, 999_999_999),
 	Checkpoints:  strings.Repeat("c", (DefaultK-1)*sha256.Size),
@@ -27,6 +27,7 @@ var extendedSecret = Secret{
 	Delta:        &Delta{Kind: DeltaVersion, IsChained: true, Basis: FileID{Sequence: math.MaxUint32}, KnownBytes: 1 << 56, PartBytes: 1 << 56, Patches: encodeLongestPatches()},
 
 	MemberTableBytes: 1 << 56,
+	DataSet:          strings.Repeat("s", MaxPathBytes/2), // It shares the room of the path.
 }
 
 func encodeLongestPatches() string {

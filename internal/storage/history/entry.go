@@ -64,6 +64,8 @@ type Entry struct {
 	IsUnfinished bool
 	// IsRevision reports that the entry replaces an [Unconfirmed] one of the same ID.
 	IsRevision bool
+	// DataSet is [manifest.Secret.DataSet].
+	DataSet string
 
 	// IsSuperseded reports that another entry is the result of [History.GetLatest] for the path.
 	// It is set by lookups and scans, and not stored.
@@ -79,7 +81,7 @@ func NewEntry(header manifest.Header, secret manifest.Secret) Entry {
 	return Entry{
 		ID: secret.GetFileID(header), SizeBytes: secret.GetContentBytes(header), AcceptedAt: header.AcceptedAt, Priority: header.Priority,
 		Path: secret.Path, ModTime: secret.ModTime, SHA256: secret.SHA256, Version: secret.Version, ResendOf: secret.ResendOf,
-		SavedBytes: max(secret.GetContentBytes(header)-travelledBytes, 0), IsUnfinished: secret.IsUnfinished,
+		SavedBytes: max(secret.GetContentBytes(header)-travelledBytes, 0), IsUnfinished: secret.IsUnfinished, DataSet: secret.DataSet,
 	}
 }
 
@@ -92,6 +94,7 @@ const (
 	hasSavedBytes
 	isUnfinished
 	isRevision
+	hasDataSet
 )
 
 func (e *Entry) getFlags() (flags uint64) {
@@ -107,6 +110,9 @@ func (e *Entry) getFlags() (flags uint64) {
 	if e.IsRevision {
 		flags |= isRevision
 	}
+	if e.DataSet != "" {
+		flags |= hasDataSet
+	}
 	return flags
 }
 
@@ -121,6 +127,9 @@ func (e *Entry) appendOptionalFields(b []byte) []byte {
 	if flags&hasSavedBytes != 0 {
 		b = wire.AppendSize(b, e.SavedBytes)
 	}
+	if flags&hasDataSet != 0 {
+		b = wire.AppendBytes(b, e.DataSet)
+	}
 	return b
 }
 
@@ -131,6 +140,9 @@ func (e *Entry) readOptionalFields(d *wire.Decoder) {
 	}
 	if flags&hasSavedBytes != 0 {
 		e.SavedBytes = d.ReadSize()
+	}
+	if flags&hasDataSet != 0 {
+		e.DataSet = d.ReadString()
 	}
 	e.IsUnfinished = flags&isUnfinished != 0
 	e.IsRevision = flags&isRevision != 0
