@@ -19,8 +19,8 @@ type File struct {
 	ID        string `json:"id"`
 	Path      Path   `json:"path"`
 	SizeBytes int64  `json:"size_bytes"`
-	// OtherFileCount is the number of further files that SizeBytes includes under a [Grouping].
-	OtherFileCount int `json:"-"`
+	// OtherFileCount is the number of further files that SizeBytes includes: in a bundle on a relay, or under a [Grouping].
+	OtherFileCount int `json:"other_files,omitempty"`
 	// SavedBytes is the part of SizeBytes that does not travel. The base knows it once it has a piece.
 	SavedBytes int64 `json:"saved_bytes,omitempty"`
 	// SHA256 is the hexadecimal hash of the content.

@@ -83,21 +83,22 @@ Exit codes: 0 listed, 1 failure, 2 invalid usage.`,
 
 // printFileTable prints the files that listFiles visits, and returns their totals by state.
 func printFileTable(listFiles func(visit func(api.File) error) error, now time.Time, output io.Writer) (summary string, err error) {
-	table, rowCount, totalBytes, countByState := newTableWriter(output), 0, int64(0), map[fleet.FileState]int{}
+	table, rowCount, fileCount, totalBytes, countByState := newTableWriter(output), 0, 0, int64(0), map[fleet.FileState]int{}
 	err = listFiles(func(file api.File) error {
 		if rowCount == 0 {
 			fmt.Fprintln(table, "ID\tSTATE\tSIZE\tACCEPTED\tPIECES\tSTATION\tPATH")
 		}
 		rowCount++
 		totalBytes += file.SizeBytes
-		countByState[file.State]++
+		fileCount += 1 + file.OtherFileCount
+		countByState[file.State] += 1 + file.OtherFileCount
 		fmt.Fprintln(table, formatFileRow(file, now))
 		if rowCount%tableBlockRows == 0 {
 			return table.Flush()
 		}
 		return nil
 	})
-	summary = formatFileTotal(rowCount, totalBytes)
+	summary = formatFileTotal(fileCount, totalBytes)
 	for _, state := range api.ListedStates {
 		if count := countByState[state]; count > 0 {
 			summary += fmt.Sprintf(", %d %s", count, state)
@@ -120,6 +121,9 @@ func formatFileRow(file api.File, now time.Time) string {
 	}, "\t")
 
 	var details []string
+	if file.OtherFileCount > 0 {
+		details = append(details, "a bundle of "+display.FormatCount(1+file.OtherFileCount, "file"))
+	}
 	if file.AwaitsArchive {
 		details = append(details, "not yet archived")
 	}

@@ -133,7 +133,7 @@ func (m *Monitor) countInventory() (fileCount, pieceCount int) {
 	role.ScanInventory(m.Node, func(_ *node.State, file *scheduler.File) {
 		pieceCount += file.Indexes.Len()
 		if file.ID.CarriesFiles() {
-			fileCount++
+			fileCount += file.CountFiles()
 		}
 	})
 	return fileCount, pieceCount
@@ -142,8 +142,9 @@ func (m *Monitor) countInventory() (fileCount, pieceCount int) {
 func (m *Monitor) measureRelayLoads() map[fleet.NodeID]relayLoad {
 	var records []*custody.Record
 	var settled custody.IDSet
+	var memberCounts scheduler.MemberCounts
 	m.Node.WithState(func(s *node.State) {
-		settled = s.Ledger.Settled()
+		settled, memberCounts = s.Ledger.Settled(), s.Scheduler.GetMemberCounts()
 		for chunk := range s.Ledger.HeldChunks() {
 			records = append(records, s.Ledger.ListHolders(chunk)...)
 		}
@@ -154,8 +155,8 @@ func (m *Monitor) measureRelayLoads() map[fleet.NodeID]relayLoad {
 		settledOffsets := settled.SelectChunk(holdings.Chunk)
 		for file := range holdings.All() {
 			if !settledOffsets.Contains(file.Offset) {
-				if holdings.Chunk.FileID(file.Offset).CarriesFiles() {
-					load.fileCount++
+				if id := holdings.Chunk.FileID(file.Offset); id.CarriesFiles() {
+					load.fileCount += memberCounts.CountFiles(id)
 				}
 				load.sizeBytes += int64(file.Outline.SizeBytes()) * int64(file.Indexes.Len()) / int64(max(file.Outline.K, 1))
 			}

@@ -40,6 +40,7 @@ func (s *Service) listFiles(_ context.Context, filter history.Filter, _ bool, em
 			ID: held.ID.String(), SizeBytes: held.SizeBytes, State: fleet.FileAccepted,
 			Station: s.GetNodeName(held.ID.Station), Priority: held.Priority.String(), AcceptedAt: held.AcceptedAt.UTC(),
 		}
+		file.OtherFileCount = held.CountFiles() - 1
 		role.AddOwnPieces(&file, held.indexes)
 		s.AddDiagnosis(&file, diagnosis.File{Header: held.Header, IsSealed: true}, s.GetBaseFreeBytes())
 		if err := emit(file); err != nil {

@@ -17,6 +17,11 @@ func (s *Service) AddStatus(status *api.Status) {
 	s.Node.WithState(func(state *node.State) {
 		mark = state.Ledger.GetMark(s.Identity.ID).State
 		fileCount = state.Scheduler.FileCount()
+		if mark == custody.RelayRetired {
+			for _, memberCount := range state.Scheduler.GetMemberCounts() {
+				fileCount += memberCount - 1
+			}
+		}
 	})
 	s.addRoutingStatus(status)
 	if suspectCount > 0 {

@@ -42,7 +42,7 @@ func ScanInventory(self *node.Node, visit func(*node.State, *scheduler.File)) {
 func (c *Core) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result)) {
 	baseFreeBytes := c.GetBaseFreeBytes()
 	ScanInventory(c.Node, func(state *node.State, stored *scheduler.File) {
-		if file := (diagnosis.File{Header: stored.Header}); file.ID.CarriesFiles() {
+		if file := (diagnosis.File{Header: stored.Header, MemberCount: stored.CountFiles()}); file.ID.CarriesFiles() {
 			visit(file, diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes))
 		}
 	})

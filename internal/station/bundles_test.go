@@ -94,6 +94,12 @@ func TestCommandsSpeakOfMembersAsFiles(t *testing.T) {
 		if status := f.station.Monitor.GetStatus(); status.PendingFiles != f.singleCount+memberCount || status.UnprotectedFiles > 0 {
 			f.Errorf("%d files are pending and %d unprotected, expected all to be protected", status.PendingFiles, status.UnprotectedFiles)
 		}
+		if pendingCount := f.relay.Monitor.GetStatus().PendingFiles; pendingCount != f.singleCount+memberCount {
+			f.Errorf("the relay has %d pending files, expected %d", pendingCount, f.singleCount+memberCount)
+		}
+		if bundles := f.relay.QueryFiles(api.FileQuery{Pattern: api.Path(f.station.GetFile("member/0").BundleID)}); len(bundles) != 1 || bundles[0].OtherFileCount != memberCount-1 {
+			f.Errorf("the relay lists %+v, expected one bundle of %d files", bundles, memberCount)
+		}
 		f.makeRoundTrips(1)
 		f.requireMemberStates(f.base, fleet.FileDelivered)
 		f.requireMemberStates(f.station, fleet.FileDelivered)

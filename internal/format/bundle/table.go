@@ -11,7 +11,7 @@ import (
 
 // Limits of the format. They bound the memory of a decoded table.
 const (
-	MaxMemberCount = 1 << 14
+	MaxMemberCount = manifest.MaxMemberCount
 	// MaxTotalPathBytes limits the sum of the lengths of the members' paths.
 	MaxTotalPathBytes = 4 << 20
 	MaxTableBytes     = 8 << 20

@@ -51,7 +51,7 @@ func (id FileID) IsImprovement() bool {
 	return FirstImprovementSequence <= id.Sequence && id.Sequence < FirstBundleSequence
 }
 
-// CarriesFiles reports whether a relay lists and counts the payload id as a file. It cannot tell how many a bundle has.
+// CarriesFiles reports whether a relay lists and counts the payload id as [Header.CountFiles] files.
 func (id FileID) CarriesFiles() bool { return id.IsFile() || id.IsImprovement() || id.IsBundle() }
 
 // IsBundle reports whether id names a bundle.

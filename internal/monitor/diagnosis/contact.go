@@ -25,6 +25,7 @@ type Direction struct {
 	hasReceiverFault       bool
 	settled                custody.IDSet
 	holdersByChunk         map[custody.Chunk][]*custody.Record
+	memberCounts           scheduler.MemberCounts
 	isMissingByRelay       map[fleet.NodeID]bool
 	// stationFiles and stationBytes describe the pending files if the sender is a station.
 	stationFiles iter.Seq[manifest.FileID]
@@ -33,14 +34,14 @@ type Direction struct {
 	claims []custody.Claim
 }
 
-// CaptureDirection takes time proportional to the chunks, not to the files. freeBytes is the free
+// CaptureDirection takes time proportional to the chunks and bundles, not to the files. freeBytes is the free
 // space of receiver.
 func CaptureDirection(s *scheduler.Scheduler, sender, receiver fleet.NodeID, freeBytes int64) *Direction {
 	ledger := s.Ledger()
 	d := &Direction{
 		sender: sender, receiver: receiver, base: s.BaseID(), receiverState: ledger.GetMark(receiver).State,
 		freeBytes: freeBytes, isBaseKnown: ledger.GetProfile(s.BaseID()) != nil, settled: ledger.Settled(),
-		holdersByChunk: map[custody.Chunk][]*custody.Record{}, isMissingByRelay: map[fleet.NodeID]bool{},
+		holdersByChunk: map[custody.Chunk][]*custody.Record{}, isMissingByRelay: map[fleet.NodeID]bool{}, memberCounts: s.GetMemberCounts(),
 	}
 	d.hasReceiverFault = ledger.GetHealth(receiver).HasWarning("store_error")
 	for chunk := range ledger.HeldChunks() {
@@ -156,7 +157,7 @@ func (d *Direction) measureRelayRemainder() (left remainder) {
 		file := d.findCustody(id)
 		useful := indexes.Subtract(file.receiver).Subtract(file.base.Indexes)
 		if !useful.IsEmpty() && file.base.CountMissing(file.outline.K, file.receiver) > 0 {
-			left.fileCount++
+			left.fileCount += d.memberCounts.CountFiles(id)
 			left.maxFileBytes = max(left.maxFileBytes, int64(file.outline.SizeBytes()))
 		}
 	}
@@ -164,7 +165,7 @@ func (d *Direction) measureRelayRemainder() (left remainder) {
 }
 
 func (d *Direction) measureStationRemainder() (left remainder) {
-	remainingBytes := d.stationBytes
+	remainingBytes, payloadCount := d.stationBytes, 0
 	for id := range custody.NewIDSet(slices.Collect(d.stationFiles)...).All() {
 		file := d.findCustody(id)
 		k, sizeBytes := max(file.outline.K, 1), int64(file.outline.SizeBytes())
@@ -172,10 +173,11 @@ func (d *Direction) measureStationRemainder() (left remainder) {
 			remainingBytes -= sizeBytes
 			continue
 		}
-		left.fileCount++
+		payloadCount++
+		left.fileCount += d.memberCounts.CountFiles(id)
 		left.maxFileBytes = max(left.maxFileBytes, sizeBytes)
 		if file.base.CountMissing(k, file.available) > 0 {
-			left.exposedCount++
+			left.exposedCount += d.memberCounts.CountFiles(id)
 		}
 	}
 	for _, claim := range d.claims {
@@ -184,7 +186,7 @@ func (d *Direction) measureStationRemainder() (left remainder) {
 		}
 	}
 	// The sizes of the other files that nobody holds are sealed. Their mean is a lower bound of the largest.
-	left.maxFileBytes = max(left.maxFileBytes, remainingBytes/int64(max(left.fileCount, 1)))
+	left.maxFileBytes = max(left.maxFileBytes, remainingBytes/int64(max(payloadCount, 1)))
 	return left
 }
 
@@ -199,7 +201,7 @@ func (d *Direction) countCompleteAtBase() (count int) {
 	}
 	for id := range custody.NewIDSet(ids...).All() {
 		if file := d.findCustody(id); file.base.CountMissing(max(file.outline.K, 1), piece.IndexSet{}) <= 0 {
-			count++
+			count += d.memberCounts.CountFiles(id)
 		}
 	}
 	return count

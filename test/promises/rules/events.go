@@ -79,6 +79,9 @@ var Priorities = []string{"bulk", "normal", "urgent"}
 
 // FileLine is one line of "send --json" or "files --json".
 type FileLine struct {
+	// OtherFileCount is the number of further files in a bundle that a relay lists.
+	OtherFileCount int `json:"other_files,omitempty"`
+
 	ID             string    `json:"id,omitempty"`
 	Station        string    `json:"station,omitempty"`
 	Path           string    `json:"path,omitempty"`
@@ -167,10 +170,10 @@ func (c *FileCounts) addLine(line FileLine) {
 	c.PieceCount += len(line.PieceIndexes)
 	switch line.State {
 	case StateAccepted, StateReconciling:
-		c.PendingFiles++
-		c.UnprotectedFiles++
+		c.PendingFiles += 1 + line.OtherFileCount
+		c.UnprotectedFiles += 1 + line.OtherFileCount
 	case StateProtected, StatePartial:
-		c.PendingFiles++
+		c.PendingFiles += 1 + line.OtherFileCount
 	case StateDelivered:
 		c.DeliveredFiles++
 	case StateExpired:

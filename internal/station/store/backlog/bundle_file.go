@@ -91,8 +91,8 @@ func (b *Backlog) writeBundle(class bundling.Class, members []bundle.Member, ext
 	sizeBytes := content.CountPayloadBytes()
 	closed := &closedBundle{descriptor: descriptor{tableBytes: int64(len(content.Table)), Header: manifest.Header{
 		ID:        manifest.FileID{Station: b.options.Self, Epoch: b.options.Epoch, Sequence: manifest.FirstBundleSequence + b.bundleCount},
-		SizeBytes: sizeBytes, AcceptedAt: members[0].AcceptedAt, BlockBytes: manifest.DefaultBlockBytes, K: manifest.ChooseK(sizeBytes, b.options.MinPieceBytes),
-		Priority: class.Priority, LossTolerance: class.LossTolerance, Cipher: piece.ChooseCipher(),
+		SizeBytes: sizeBytes, AcceptedAt: members[0].AcceptedAt, BlockBytes: manifest.ComputeBundleBlockBytes(len(members)),
+		K: manifest.ChooseK(sizeBytes, b.options.MinPieceBytes), Priority: class.Priority, LossTolerance: class.LossTolerance, Cipher: piece.ChooseCipher(),
 	}}}
 	var ids custody.IDSetBuilder
 	for index := range members {
