@@ -51,6 +51,8 @@ type Config struct {
 	DeliveryHookConcurrency int `toml:"delivery_hook_concurrency,omitempty" comment:"Base: how many files the delivery hook gets at once."`
 	// GrowingUploadInterval is not written if it is 0, because release 0.2.0 refuses the key.
 	GrowingUploadInterval Duration `toml:"growing_upload_interval,omitempty" comment:"Base: how often the delivery hook gets each growing file that has changed."`
+	// GroupListen is not written if it is empty, because release 0.4.0 refuses the key.
+	GroupListen string `toml:"group_listen,omitempty" comment:"Base: HOST:PORT on which a member of a base group accepts the other members."`
 
 	StatusListen string     `toml:"status_listen" comment:"HOST:PORT of the read-only status page and metrics. Port 0 selects a free port; empty disables them."`
 	ContactHook  []string   `toml:"contact_hook" comment:"Program and arguments to run when the contact state changes."`
@@ -100,6 +102,11 @@ func (c *Config) Validate() error {
 	}
 	for _, peer := range c.Peers {
 		if err := validateAddress("peers", peer, 1); err != nil {
+			return err
+		}
+	}
+	if c.GroupListen != "" {
+		if err := validateAddress("group_listen", c.GroupListen, 1); err != nil {
 			return err
 		}
 	}

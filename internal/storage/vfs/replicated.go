@@ -1,0 +1,53 @@
+package vfs
+
+import (
+	"crypto/sha256"
+	"time"
+)
+
+// Replicated is the [FS] of the leader of a base group. A change in one of its replicated directories takes effect on any
+// member only once a majority has it durably, and every change fails once the leader has lost its term. A write becomes
+// visible to other handles at Sync or Close. Concurrent changes share their round trips.
+type Replicated interface {
+	FS
+	// IsReplicated reports whether every member has its own copy of path.
+	IsReplicated(path string) bool
+	// ConfirmLeadership returns nil only if this member was the leader at some time during the call.
+	ConfirmLeadership() error
+	// CopyAhead copies the large local file at path to a majority, so that its rename delays no other change.
+	// It changes the file's change time.
+	CopyAhead(path string, digest [sha256.Size]byte) error
+	// DescribeRename applies to the next rename of the local file at path into a replicated directory.
+	DescribeRename(path string, description RenameDescription)
+	// ListIntents returns the intents of the renames that have happened since the last ClearIntents, and possibly earlier ones.
+	ListIntents() ([][]byte, error)
+	// ClearIntents allows the group to forget the intents so far.
+	ClearIntents()
+	// ReportRemoval removes from every member each of paths that has this size and modification time, after another
+	// program has removed the file here. It does not wait.
+	ReportRemoval(sizeBytes int64, modTime time.Time, paths ...string)
+}
+
+// RenameDescription is what the other members of a base group need to know about a delivery.
+type RenameDescription struct {
+	SHA256 [sha256.Size]byte
+	// Intent is committed atomically with the rename.
+	Intent []byte
+	// OccupantPath, unless empty, receives a file that a member still has at the destination although the leader has none.
+	OccupantPath string
+}
+
+// ConfirmLeadership is [Replicated.ConfirmLeadership]. It returns nil for any other file system.
+func ConfirmLeadership(fileSystem FS) error {
+	if replicated, isReplicated := fileSystem.(Replicated); isReplicated {
+		return replicated.ConfirmLeadership()
+	}
+	return nil
+}
+
+// ReportRemoval is [Replicated.ReportRemoval]. It does nothing on any other file system.
+func ReportRemoval(fileSystem FS, sizeBytes int64, modTime time.Time, paths ...string) {
+	if replicated, isReplicated := fileSystem.(Replicated); isReplicated {
+		replicated.ReportRemoval(sizeBytes, modTime, paths...)
+	}
+}
