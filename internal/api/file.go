@@ -63,6 +63,8 @@ type File struct {
 	IsExpedited bool `json:"expedited,omitempty"`
 	// IsHeld reports a pending file that a restored base will not deliver without an operator or its station's answer.
 	IsHeld bool `json:"held,omitempty"`
+	// Set describes the members, if the file is the marker of a data set. The base knows that once it has the marker.
+	Set *DataSet `json:"set,omitempty"`
 	// Destination is where the base wrote the file.
 	Destination Path `json:"destination,omitempty"`
 
@@ -144,6 +146,8 @@ type FileQuery struct {
 	ReasonCode  Reason          `json:"reason_code,omitempty"`
 	// IsStalled selects the files that have [File.StalledSince].
 	IsStalled bool `json:"stalled,omitempty"`
+	// IsMarker selects the files that have [File.Set].
+	IsMarker bool `json:"marker,omitempty"`
 	// OmitsHistory leaves out the files that the node has recorded as delivered or expired.
 	OmitsHistory bool `json:"omits_history,omitempty"`
 	// SkipsVersionLookup is faster, but a superseded file's Reason and Destination are then those of a current one.
@@ -164,5 +168,5 @@ func (q FileQuery) MatchesState(file *File) bool {
 		return false
 	}
 	return (q.State == "" || q.State == file.State) && (q.ReasonCode == "" || q.ReasonCode == file.ReasonCode) &&
-		(!q.IsStalled || !file.StalledSince.IsZero())
+		(!q.IsStalled || !file.StalledSince.IsZero()) && (!q.IsMarker || file.Set != nil)
 }

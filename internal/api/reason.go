@@ -22,6 +22,7 @@ const (
 	ReasonInTransit      Reason = "in_transit"
 	ReasonAtBase         Reason = "at_base"
 	ReasonAwaitsContent  Reason = "awaits_content"
+	ReasonAwaitsMembers  Reason = "awaits_members"
 	ReasonHoldersMissing Reason = "holders_missing"
 	ReasonStationOverdue Reason = "station_overdue"
 	ReasonSourceLost     Reason = "source_lost"
@@ -54,6 +55,7 @@ var ReasonMessages = map[Reason]string{
 	ReasonInTransit:      "on relays, waiting for a contact with the base",
 	ReasonAtBase:         "the base has enough pieces and is verifying them",
 	ReasonAwaitsContent:  "at the base, waiting for earlier content that it refers to",
+	ReasonAwaitsMembers:  "a marker that waits for members of its data set",
 	ReasonHoldersMissing: "holders are overdue or lost; the station must send more pieces",
 	ReasonStationOverdue: "waiting at a station that is overdue",
 	ReasonSourceLost:     "the station has lost its copy, and what it had sent does not suffice",

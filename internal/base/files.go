@@ -50,6 +50,9 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 				} else if file.HasID() && resent.Contains(file.ID) {
 					described.Reason = api.ResentReason
 				}
+				if file.staged != nil {
+					s.addDataSet(described, file.staged.DataSet)
+				}
 				if err := emit(*described); err != nil {
 					return err
 				}
@@ -74,7 +77,9 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 			if isListed(entry.ID) {
 				return nil
 			}
-			return emit(s.describeDelivery(archival, entry))
+			file := s.describeDelivery(archival, entry)
+			s.addDataSet(&file, entry.DataSet)
+			return emit(file)
 		})
 	}
 	return role.ListInOrder(filter, listUnrecorded, listHistory, listUndelivered)

@@ -252,11 +252,11 @@ func sortByAcceptance(files []undeliveredFile) []undeliveredFile {
 	return files
 }
 
-// publishStagedFiles tells the stations about the pending files that no other record names.
+// publishStagedFiles tells the stations about the pending files that no other record names, and all nodes about the markers.
 func (s *Service) publishStagedFiles(pending []undeliveredFile) {
 	var ids []manifest.FileID
 	for _, file := range pending {
-		if file.staged != nil && file.staged.Indexes.IsEmpty() && !file.isInCatalogue {
+		if file.staged != nil && (file.staged.Indexes.IsEmpty() && !file.isInCatalogue || file.staged.DataSet != "") {
 			ids = append(ids, file.ID)
 		}
 	}

@@ -76,6 +76,7 @@ Exit codes: 0 listed, 1 failure, 2 invalid usage.`,
 	addFileQueryFlags(command, &query)
 	command.Flags().StringVar((*string)(&query.ReasonCode), "reason", "", "only files that wait for this `REASON`, a code that 'courier status' prints")
 	command.Flags().BoolVar(&query.IsStalled, "stalled", false, "only files without progress despite contacts; needs the base")
+	command.Flags().BoolVar(&query.IsMarker, "sets", false, "only the markers of data sets, with their progress")
 	command.Flags().BoolVar(&isByDay, "by-day", false, "say whether each day is complete, instead of listing the files")
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object per file or day")
 	return command
@@ -129,6 +130,9 @@ func formatFileRow(file api.File, now time.Time) string {
 	}
 	if file.Reason != "" {
 		details = append(details, display.EscapeControl(file.Reason))
+	}
+	if file.Set != nil {
+		details = append(details, file.Set.FormatProgress())
 	}
 	if !file.StalledSince.IsZero() {
 		details = append(details, "no progress for "+display.FormatDuration(now.Sub(file.StalledSince)))

@@ -27,6 +27,8 @@ type sendFlags struct {
 	lossTolerance int
 	isJSON        bool
 	isDryRun      bool
+	isSet         bool
+	markerName    string
 }
 
 func newSendCommand() *cobra.Command {
@@ -39,10 +41,15 @@ Directories are sent recursively; symbolic links and special files inside them a
 reported and skipped. Sources are never modified. A file that fails does not stop the
 others, and repeating the command creates no second copy of an unchanged file.
 
+With --set, the files of one directory are a data set. The base delivers and uploads
+its marker only after all of them. If the directory has no file of that name, an empty
+one is delivered. The marker is accepted only if every other file is.
+
 Exit codes: 0 all accepted, 1 a file failed or the node is not running, 2 invalid usage,
 3 a file was refused because the quota is full.`,
 		Example: `  courier send -d station camera2/frame-0412.jpg
-  courier send -d station --root /data/sds --priority urgent /data/sds/2027/NZ`,
+  courier send -d station --root /data/sds --priority urgent /data/sds/2027/NZ
+  courier send -d station --set --marker RTAComplete.txt /data/run-0412`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: flags.runSend,
 	}
@@ -51,6 +58,8 @@ Exit codes: 0 all accepted, 1 a file failed or the node is not running, 2 invali
 	addChoiceFlag(command, &flags.Priority, "priority", "delivery priority", "urgent", "normal", "bulk")
 	command.Flags().IntVar(&flags.lossTolerance, "loss-tolerance", 0, "protect the files against the loss of `F` relays (default: from courier.toml)")
 	command.Flags().BoolVar(&flags.Again, "again", false, "deliver files even if they were sent before")
+	command.Flags().BoolVar(&flags.isSet, "set", false, "send one directory as a data set, whose marker arrives last")
+	command.Flags().StringVar(&flags.markerName, "marker", defaultMarkerName, "the `NAME` of the set's marker in that directory")
 	command.Flags().BoolVarP(&flags.isDryRun, "dry-run", "n", false, "list the files and their delivery paths, and send nothing")
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print one JSON object per file")
 	return command
@@ -62,6 +71,9 @@ func (f *sendFlags) runSend(command *cobra.Command, arguments []string) error {
 	}
 	if command.Flags().Changed("loss-tolerance") {
 		f.LossTolerance = &f.lossTolerance
+	}
+	if err := f.validateSet(arguments, command.Flags().Changed("marker")); err != nil {
+		return err
 	}
 	directory, err := getNodeDirectory(command)
 	if err != nil {
@@ -76,6 +88,9 @@ func (f *sendFlags) runSend(command *cobra.Command, arguments []string) error {
 		}
 	}
 	list, err := listSources(ctx, arguments, f.root, directory)
+	if err == nil && f.isSet {
+		list.marker, err = list.moveMarkerLast(arguments[0], f.root, f.markerName)
+	}
 	if err != nil {
 		return err
 	}
@@ -102,8 +117,12 @@ func sendSources(ctx context.Context, client *api.Client, options api.SendOption
 	var reportMutex sync.Mutex
 	unfinished := semaphore.NewWeighted(sendBatchSize + sendOverlapSize)
 	group, groupContext := errgroup.WithContext(ctx)
-	for first := 0; first < len(list.sources); first += sendBatchSize {
-		request := api.SendRequest{SendOptions: options, IsBrief: !report.isJSON, Sources: list.sources[first:min(first+sendBatchSize, len(list.sources))]}
+	sources := list.sources
+	if list.marker != nil {
+		sources, list.marker.SendOptions = sources[:len(sources)-1], options
+	}
+	for first := 0; first < len(sources); first += sendBatchSize {
+		request := api.SendRequest{SendOptions: options, IsBrief: !report.isJSON, Sources: sources[first:min(first+sendBatchSize, len(sources))]}
 		if err := unfinished.Acquire(groupContext, int64(len(request.Sources))); err != nil {
 			group.Go(func() error { return context.Cause(groupContext) })
 			break
@@ -120,6 +139,9 @@ func sendSources(ctx context.Context, client *api.Client, options api.SendOption
 		})
 	}
 	err := group.Wait()
+	if err == nil && list.marker != nil {
+		err = sendMarker(ctx, client, *list.marker, report)
+	}
 	report.eraseProgress()
 	if err != nil && report.finishedCount > 0 {
 		return addHint(err, "the files listed above are accepted; repeat the command to send the rest")
@@ -137,7 +159,7 @@ func previewSources(list *sourceList, report *sendReport) error {
 		if err == nil {
 			err = file.Close()
 		}
-		if err != nil {
+		if isGenerated := list.marker != nil && source == list.marker.Source && !list.marker.EmptyModTime.IsZero(); err != nil && !isGenerated {
 			result.State, result.Reason = fleet.FileFailed, err.Error()
 		}
 		if err := report.printResult(result); err != nil {

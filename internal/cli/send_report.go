@@ -29,6 +29,8 @@ type sendReport struct {
 	duplicateCount int
 	acceptedCount  int
 	acceptedBytes  int64
+	// memberIDs has the accepted files, if the list has a marker.
+	memberIDs []string
 
 	// terminalWidth is 0 unless stderr is a terminal.
 	terminalWidth      int
@@ -80,6 +82,9 @@ func (r *sendReport) handleEvent(index int, event api.SendEvent) error {
 func (r *sendReport) printResult(file api.File) error {
 	r.eraseProgress()
 	r.countByState[file.State]++
+	if file.ID != "" && r.list.marker != nil {
+		r.memberIDs = append(r.memberIDs, file.ID)
+	}
 	switch {
 	case file.Duplicate:
 		r.duplicateCount++

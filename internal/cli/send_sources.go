@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"courier/internal/api"
 	"courier/internal/config"
@@ -27,6 +28,10 @@ type sourceList struct {
 	totalBytes int64
 	// excluded has the paths that are skipped or that cannot be sent.
 	excluded []api.File
+	// marker, unless nil, is the last of sources.
+	marker *api.MarkerRequest
+	// newestModTime is that of any file or directory.
+	newestModTime time.Time
 	// sidecars are the files that SQLite keeps beside a database.
 	sidecars []api.Source
 
@@ -139,6 +144,9 @@ func resolveArgument(argument, root string) (absolutePath, path string, err erro
 // sourcePath if it is of a type that cannot be sent.
 func (l *sourceList) addTree(ctx context.Context, sourcePath, path string, specialState fleet.FileState) {
 	info, err := os.Lstat(sourcePath)
+	if err == nil && info.ModTime().After(l.newestModTime) {
+		l.newestModTime = info.ModTime()
+	}
 	switch {
 	case (err != nil || info.Mode().IsRegular()) && snapshot.IsSidecar(vfs.OS, sourcePath): // A journal can vanish at any time.
 		l.sidecars = append(l.sidecars, api.Source{SourcePath: api.Path(sourcePath), Path: api.Path(path)})

@@ -25,10 +25,12 @@ type Watch struct {
 	NoDefaultIgnore bool   `toml:"no_default_ignore,omitempty"`
 	RemoveWhen      string `toml:"remove_when,omitempty"`
 	// RemoveAfter delays a removal that RemoveWhen permits.
-	RemoveAfter   *Duration   `toml:"remove_after"`
-	Priority      string      `toml:"priority,omitempty"`
-	LossTolerance *int        `toml:"loss_tolerance"`
-	Rules         []WatchRule `toml:"rule,omitempty"`
+	RemoveAfter   *Duration `toml:"remove_after"`
+	Priority      string    `toml:"priority,omitempty"`
+	LossTolerance *int      `toml:"loss_tolerance"`
+	// SetMarker is the name of the files that are delivered only after all others in their directories.
+	SetMarker string      `toml:"set_marker,omitempty"`
+	Rules     []WatchRule `toml:"rule,omitempty"`
 }
 
 // WatchRule overrides settings of a [Watch] for the files that match Pattern.
@@ -79,6 +81,11 @@ func (w *Watch) ListIgnorePatterns() []string {
 	return append([]string{".*", "*.tmp", "*.TMP", "*.part", "*.partial", "*.filepart", "lost+found"}, w.Ignore...)
 }
 
+// IsFileName reports whether name can be the last component of a delivered path.
+func IsFileName(name string) bool {
+	return manifest.ValidatePath(name) == nil && !strings.Contains(name, "/")
+}
+
 func validateWatches(watches []Watch) error {
 	for i, watch := range watches {
 		key := fmt.Sprintf("watch[%d]", i)
@@ -107,6 +114,8 @@ func (w *Watch) validateSettings(key string) error {
 		return newKeyError(key+".max_delay", "%s is shorter than settle_time=%s", w.GetMaxDelay(), w.GetSettleTime())
 	case removeWhen != RemoveNever && removeWhen != RemoveWhenAccepted && removeWhen != RemoveWhenDelivered && removeWhen != RemoveWhenArchived:
 		return newKeyError(key+".remove_when", "unknown value %q: expected never, accepted, delivered or archived", removeWhen)
+	case w.SetMarker != "" && (!IsFileName(w.SetMarker) || strings.ContainsAny(w.SetMarker, "*?")):
+		return newKeyError(key+".set_marker", "%q is not one exact file name, without a slash or a wildcard", w.SetMarker)
 	case w.RemoveAfter != nil && removeWhen == RemoveNever:
 		return newKeyError(key+".remove_after", "it only delays a removal: also set remove_when to accepted, delivered or archived")
 	}

@@ -4,11 +4,13 @@ import (
 	"slices"
 
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
 )
 
 // StagedFiles lists the files in the base's staging directory that neither its [Holdings] nor a [Catalogue]
 // names, and those that only the catalogue of a lost store names. It is how a station that has lost them learns that they exist.
+// It also has the markers that wait for their members.
 type StagedFiles struct {
 	baseRequest
 	Station fleet.NodeID
@@ -39,6 +41,18 @@ func (l *Ledger) PublishStagedFiles(files IDSet) {
 	}
 	for _, station := range stations {
 		l.publishStationFiles(station, files.SelectStation(station))
+	}
+}
+
+// GetStagedFiles returns the base's [StagedFiles] of station.
+func (l *Ledger) GetStagedFiles(station fleet.NodeID) IDSet {
+	return findBaseRequest[StagedFiles](l, station).Files
+}
+
+// AddStagedFile lists a marker that waits for its members, so that no node takes that for a fault.
+func (l *Ledger) AddStagedFile(id manifest.FileID) {
+	if files := l.GetStagedFiles(id.Station); !files.Contains(id) {
+		l.publishStationFiles(id.Station, files.Union(NewIDSet(id)))
 	}
 }
 

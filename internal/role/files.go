@@ -61,8 +61,8 @@ func ListInOrder(filter history.Filter, lists ...func() error) error {
 
 // needsHistory reports whether query can match an entry of the history. Only a station records expiries there.
 func (c *Core) needsHistory(query api.FileQuery) bool {
-	matchesExpired := c.Identity.Role == fleet.RoleStation && query.MatchesState(&api.File{State: fleet.FileExpired, ReasonCode: api.ReasonExpired})
-	return !query.OmitsHistory && (matchesExpired || query.MatchesState(&api.File{State: fleet.FileDelivered}))
+	matchesExpired := c.Identity.Role == fleet.RoleStation && query.MatchesState(&api.File{State: fleet.FileExpired, ReasonCode: api.ReasonExpired, Set: &api.DataSet{}})
+	return !query.OmitsHistory && (matchesExpired || query.MatchesState(&api.File{State: fleet.FileDelivered, Set: &api.DataSet{}}))
 }
 
 // ListDayTotals implements [Service] for a role without a history.

@@ -122,5 +122,6 @@ func (s *Service) describeFile(file *store.File) api.File {
 	if !file.IsSettled() {
 		s.AddDiagnosis(&described, convertToPending(s.getPayload(file)), s.GetBaseFreeBytes())
 	}
+	s.addDataSet(&described, file)
 	return described
 }

@@ -25,6 +25,13 @@ func (t *refusalTable) countPaths() int {
 
 // AcceptFile implements [role.Service].
 func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api.SendOptions, reportProgress func(int64)) (api.File, error) {
+	return s.acceptSource(ctx, source, options, func(request store.Request) (store.Result, error) {
+		request.Progress = reportProgress
+		return s.store.Accept(ctx, request)
+	})
+}
+
+func (s *Service) acceptSource(ctx context.Context, source api.Source, options api.SendOptions, accept func(store.Request) (store.Result, error)) (api.File, error) {
 	priority, err := manifest.ParsePriority(options.Priority)
 	if err != nil {
 		return api.File{}, api.MarkError(err, api.ErrInvalidRequest)
@@ -43,9 +50,9 @@ func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api
 	}
 	request := store.Request{
 		FS: s.sourceFS, SourcePath: string(source.SourcePath), Path: string(source.Path), Priority: priority,
-		LossTolerance: uint8(lossTolerance), Again: options.Again, PrecedesRestore: s.precedesRestore, Progress: reportProgress,
+		LossTolerance: uint8(lossTolerance), Again: options.Again, PrecedesRestore: s.precedesRestore,
 	}
-	result, err := s.store.Accept(ctx, request)
+	result, err := accept(request)
 	if err == nil && result.IsDatabase {
 		err = store.ClearSidecars(ctx, s.store, request, &result.File)
 	}

@@ -142,6 +142,7 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 func (s *Service) RegisterEndpoints(server *api.Server) {
 	s.Core.RegisterEndpoints(server)
 	api.AnnounceSendEndpoint.Handle(server, s.announceSend)
+	api.SendMarkerEndpoint.Handle(server, s.acceptMarker)
 	api.ScanEndpoint.Handle(server, s.ScanWatches)
 	api.RecoverabilityEndpoint.HandleStream(server, s.ListRecoverability)
 	api.ReissueEndpoint.Handle(server, s.ReissueRevoked)

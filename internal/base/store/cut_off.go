@@ -41,10 +41,11 @@ func (s *Store) isBeyondCutOff(file *stagedFile) bool {
 }
 
 // retryCutOffFiles releases the files that a later cut-off includes, or that a newly staged delta needs. It
-// also retries the bundles that wait for another copy of a member, which may have failed.
+// also retries the markers, and the bundles that wait for another copy of a member, which may have failed.
 func (s *Store) retryCutOffFiles() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.wakeMarkers()
 	released := fileSet{}
 	for id, file := range s.filesByState[stateHeld] {
 		if file.secret.IsBundle() && errors.Is(file.err, errOtherCopy) || errors.Is(file.err, errBeyondCutOff) && (file.secret.IsBundle() || !s.isBeyondCutOff(file)) {

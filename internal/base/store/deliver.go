@@ -212,7 +212,7 @@ func (s deliverer) FinishLogging(batch []*delivery.Delivery, err error) {
 			}
 		}
 	}
-	if len(smallMembers) > 0 {
+	if s.wakeMarkers(); len(smallMembers) > 0 {
 		s.workers.Go(func() { s.removeDelivered(smallMembers...) })
 	}
 	s.stateChanged.Broadcast()

@@ -23,7 +23,7 @@ func (s *Store) checkHold(file *stagedFile) error {
 	if id := file.getFileID(); id.IsFile() && s.options.Restore.IsHeld(id) { // applying an increment twice is harmless
 		return errHeld
 	}
-	if err := s.checkExpansionHold(file); err != nil {
+	if err := cmp.Or(s.checkMarkerHold(file), s.checkExpansionHold(file)); err != nil {
 		return err
 	}
 	return s.dependencies.checkHold(file)

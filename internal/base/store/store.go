@@ -40,6 +40,7 @@ import (
 	"courier/internal/base/store/tree"
 	"courier/internal/base/store/upload"
 	"courier/internal/custody"
+	"courier/internal/custody/dataset"
 	"courier/internal/fleet"
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
@@ -91,6 +92,8 @@ type Options struct {
 	ReportBasisFiles func(station fleet.NodeID, contents custody.IDSet, unusedBytes int64)
 	// IsReferenced, if not nil, reports whether a pending delta may refer to a version of a path.
 	IsReferenced func(history.PathKey) bool
+	// ReleaseMarker, if not nil, reports whether the marker id of set may be delivered. It is called under the store's mutex.
+	ReleaseMarker func(id manifest.FileID, set dataset.Set) bool
 	upload.Hook
 }
 

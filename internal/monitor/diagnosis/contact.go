@@ -27,6 +27,8 @@ type Direction struct {
 	holdersByChunk         map[custody.Chunk][]*custody.Record
 	memberCounts           scheduler.MemberCounts
 	isMissingByRelay       map[fleet.NodeID]bool
+	// waiting has the markers that the base holds for their members, among other files of which it has no piece.
+	waiting custody.IDSet
 	// stationFiles and stationBytes describe the pending files if the sender is a station.
 	stationFiles iter.Seq[manifest.FileID]
 	stationBytes int64
@@ -47,7 +49,10 @@ func CaptureDirection(s *scheduler.Scheduler, sender, receiver fleet.NodeID, fre
 	for chunk := range ledger.HeldChunks() {
 		d.holdersByChunk[chunk] = ledger.ListHolders(chunk)
 	}
-	for id := range ledger.Profiles() {
+	for id, profile := range ledger.Profiles() {
+		if profile.Role == fleet.RoleStation && receiver == d.base {
+			d.waiting = d.waiting.Union(ledger.GetStagedFiles(id))
+		}
 		d.isMissingByRelay[id] = id != d.base && s.IsMissing(id)
 	}
 	if health, profile := ledger.GetHealth(sender), ledger.GetProfile(sender); health != nil && health.Backlog != nil && profile != nil {
@@ -199,7 +204,7 @@ func (d *Direction) countCompleteAtBase() (count int) {
 	for id := range d.iterateSenderHoldings {
 		ids = append(ids, id)
 	}
-	for id := range custody.NewIDSet(ids...).All() {
+	for id := range custody.NewIDSet(ids...).Subtract(d.waiting).All() {
 		if file := d.findCustody(id); file.base.CountMissing(max(file.outline.K, 1), piece.IndexSet{}) <= 0 {
 			count += d.memberCounts.CountFiles(id)
 		}

@@ -71,6 +71,8 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 		result.Reason = api.ReasonSourceLost
 	case missingAtBase <= 0 && file.HasReference:
 		result.Reason = api.ReasonAwaitsContent
+	case missingAtBase <= 0 && s.Ledger().GetStagedFiles(file.ID.Station).Contains(file.ID):
+		result.Reason = api.ReasonAwaitsMembers
 	case missingAtBase <= 0:
 		result.Reason = api.ReasonAtBase
 	case file.IsSourceLost && base.CountMissing(file.K, available) > 0:

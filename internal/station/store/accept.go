@@ -47,6 +47,8 @@ type Request struct {
 	IsGrowing bool
 	// isIncrement is set by [Station.AcceptIncrement].
 	isIncrement bool
+	// dataSet is [manifest.Secret.DataSet].
+	dataSet string
 	// IsUnfinished is [manifest.Secret.IsUnfinished].
 	IsUnfinished bool
 	// PredatesStore reports that an earlier store may have sent the file, and that it will stay where it is.
@@ -229,7 +231,7 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 		return false, err
 	}
 	a.latest = *latest
-	if a.Again {
+	if a.compareDataSet(); a.Again {
 		return false, nil
 	}
 	if latest.MatchesAttributes(a.info) {
@@ -362,7 +364,7 @@ func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifes
 	}
 	now := s.options.Now()
 	secret := manifest.Secret{Path: a.Path, Version: s.chooseVersion(a, now), ModTime: a.info.ModTime(), SHA256: digest, Again: a.Again, ResendOf: a.ResendOf}
-	secret.IsUnfinished = a.IsUnfinished
+	secret.IsUnfinished, secret.DataSet = a.IsUnfinished, a.dataSet
 	secret.Version = cmp.Or(a.version, secret.Version)
 	header := s.chooseHeader(a, a.encoded.PayloadBytes)
 	header.ID, header.AcceptedAt = s.issueID(a), fleet.ConvertTime(now)

@@ -92,7 +92,7 @@ func (s *Station) isMember(a *acceptance) bool {
 	conditions := s.members.bundling.Load()
 	isPlainVersion := a.delta == nil && a.lost == nil && a.replaced == nil && a.prefixID == manifest.FileID{} && a.ResendOf == manifest.FileID{} && !a.IsUnfinished
 	// A binary that has left members behind knows them, so a return to it is safe.
-	if !isPlainVersion || conditions == nil || conditions.IsBaseIncapable || conditions.IsOnTrial && s.backlog.IsEmpty() {
+	if !isPlainVersion || a.dataSet != "" || conditions == nil || conditions.IsBaseIncapable || conditions.IsOnTrial && s.backlog.IsEmpty() {
 		return false
 	}
 	s.mutex.Lock()

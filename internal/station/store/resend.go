@@ -332,7 +332,7 @@ func (s *Station) openUnchangedSource(ctx context.Context, request Request, plan
 // [manifest.Secret.Again], so that the base never gives it the path.
 func (a *acceptance) prepareResend(plan *resendPlan) {
 	a.latest, a.sparesCopies = plan.File, plan.sparesCopies || a.isKeptCopy
-	a.IsUnfinished = plan.IsUnfinished
+	a.IsUnfinished, a.dataSet = plan.IsUnfinished, plan.DataSet
 	a.Again = plan.isNewest
 	if !plan.isNewest {
 		a.version = plan.Version

@@ -43,6 +43,7 @@ type fixture struct {
 	requests       map[string]stationstore.Request
 	incrementPaths []string
 	acceptedSizes  []int
+	memberCounts   map[string]int64 // by the path of a marker
 }
 
 // newFixture takes the keys of a [[watch]] table. Delivered paths have no prefix.

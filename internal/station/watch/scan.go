@@ -192,7 +192,7 @@ func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo
 	if isAsideName(path.Base(relativePath)) {
 		return s.recoverAside(relativePath)
 	}
-	if index := slices.IndexFunc(s.ignoreRules, func(r rule) bool { return r.MatchesExactly(relativePath) }); index >= 0 {
+	if index := slices.IndexFunc(s.ignoreRules, func(r rule) bool { return r.MatchesExactly(relativePath) }); index >= 0 && !s.isMarker(relativePath) {
 		s.markSkipped(relativePath, fleet.FileIgnored, fmt.Sprintf("matches the ignore pattern %q", s.ignoreRules[index].Pattern))
 		return nil
 	}

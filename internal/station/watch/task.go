@@ -46,7 +46,7 @@ type queuedFile struct {
 // to the oldest file, which its producer would purge first. The caller holds w.mutex.
 func (w *Watcher) startTasks(ctx context.Context, due []*trackedFile) {
 	slices.SortFunc(due, func(a, b *trackedFile) int { // PriorityNormal is less than PriorityBulk.
-		return cmp.Or(cmp.Compare(a.priority, b.priority), a.modTime.Compare(b.modTime))
+		return cmp.Or(w.rankMarker(a)-w.rankMarker(b), cmp.Compare(a.priority, b.priority), a.modTime.Compare(b.modTime))
 	})
 	w.urgentQueue.files, w.queue.files, w.archiveQueue.files = nil, nil, nil
 	w.reasonCount, w.activity.queuedCount = 0, 0
@@ -218,7 +218,7 @@ func (t *task) acceptContent(ctx context.Context, request stationstore.Request, 
 		t.version = latest
 		return t.resumeClearingSidecars(ctx, request, latest)
 	}
-	result, err := t.options.Station.Accept(ctx, request)
+	result, err := t.acceptVersion(ctx, request)
 	if err == nil && result.IsDatabase {
 		err = stationstore.ClearSidecars(ctx, t.options.Station, request, &result.File)
 	}
@@ -329,6 +329,8 @@ func (t *task) recordFailure(tracked *trackedFile, err error) {
 	case errors.Is(err, stationstore.ErrChanged):
 		delete(t.verified, t.file.fingerprint) // a removal or a comparison may have found other content under the same stamp
 		tracked.state, tracked.reason = fleet.FileChanging, ""
+	case errors.Is(err, errIncompleteSet):
+		tracked.state, tracked.reason = fleet.FileChanging, err.Error()
 	case errors.Is(err, piece.ErrQuotaExceeded):
 		tracked.state, tracked.reason = fleet.FileRefused, piece.ErrQuotaExceeded.Error()
 		t.reasonCount++

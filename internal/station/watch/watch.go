@@ -43,6 +43,8 @@ const (
 // Station is the part of [stationstore.Station] that a watcher uses.
 type Station interface {
 	Accept(ctx context.Context, request stationstore.Request) (stationstore.Result, error)
+	AcceptMarker(ctx context.Context, request stationstore.Request, members custody.IDSet) (stationstore.Result, error)
+	ListUnannounced(ctx context.Context, markerPath string) (map[string]manifest.FileID, error)
 	AcceptIncrement(ctx context.Context, request stationstore.Request) error
 	EndTruncatedChain(ctx context.Context, request stationstore.Request, stamp vfs.Stamp, hasShrunk bool) error
 	IsDisplaced(version *stationstore.File) (bool, error)
