@@ -42,6 +42,9 @@ func (l *Ledger) ConcernsOtherStation(fact *Record) bool {
 // Facts returns the facts in the order of their kinds. The slice is valid until the next change.
 func (l *Ledger) Facts() []*Record { return l.facts }
 
+// ListAcks returns the part of [Ledger.Facts] that has the acks of station.
+func (l *Ledger) ListAcks(station fleet.NodeID) []*Record { return l.listFactsAbout(KindAck, station) }
+
 // listFacts returns the part of [Ledger.Facts] that has one kind.
 func (l *Ledger) listFacts(kind Kind) []*Record {
 	start := sort.Search(len(l.facts), func(i int) bool { return l.facts[i].kind >= kind })

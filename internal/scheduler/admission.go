@@ -155,6 +155,14 @@ func (s *Scheduler) countHeldBytes(id manifest.FileID) int64 {
 	return held.countBytes()
 }
 
+// GetReservedIndexes returns the pieces of a file that all contacts have admitted and not released.
+func (s *Scheduler) GetReservedIndexes(id manifest.FileID) (indexes piece.IndexSet) {
+	for _, c := range s.reservingContacts[id] {
+		indexes = indexes.Union(c.admitted[id].indexes)
+	}
+	return indexes
+}
+
 func (c *Contact) setReservation(r reservation) {
 	s, id := c.scheduler, r.header.ID
 	s.incomingBytes += r.countBytes() - c.admitted[id].countBytes()

@@ -25,10 +25,12 @@ type KnownFile struct {
 // buildBaseView assumes that a station's catalogue travels with its profile, as it does in a daemon.
 func (n *node) buildBaseView() BaseView {
 	view := BaseView{Now: n.getTime(), Visits: n.scheduler.Visits()}
-	for index := range n.sim.files {
-		f := &n.sim.files[index]
+	for _, f := range n.sim.observedFiles {
+		if f == nil {
+			break
+		}
 		if f.isDelivered() {
-			view.Files = append(view.Files, KnownFile{f.header, view.Now - fleet.Time(n.sim.nowSeconds-f.deliverySeconds)})
+			view.Files = append(view.Files, KnownFile{f.header, view.Now - fleet.Time(n.getSeconds()-f.deliverySeconds)})
 		} else if report := n.ledger.GetProfile(f.header.ID.Station); report != nil && f.header.AcceptedAt <= report.Time {
 			view.Files = append(view.Files, KnownFile{Header: f.header})
 		}

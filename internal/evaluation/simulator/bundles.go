@@ -56,9 +56,9 @@ func (n *node) closeBundles(isContactStarting bool) {
 	contact := bundling.Contact{IsOpen: n.scheduler.HasContacts(), IsStarting: isContactStarting}
 	for index := range n.store.queues {
 		q := &n.store.queues[index]
-		sinceLastClose := time.Duration(min(n.sim.nowSeconds-q.closedAtSeconds, scenario.Day) * float64(time.Second))
+		sinceLastClose := time.Duration(min(n.getSeconds()-q.closedAtSeconds, scenario.Day) * float64(time.Second))
 		for n.bundlingPolicy.IsDue(q.class, q.Queue, contact, sinceLastClose) {
-			q.closedAtSeconds = n.sim.nowSeconds
+			q.closedAtSeconds = n.getSeconds()
 			n.addSource(n.takeBundle(q))
 		}
 	}
@@ -73,7 +73,7 @@ func (n *node) takeBundle(q *memberQueue) *file {
 	oldest := q.members[0]
 	description := *oldest.File
 	description.SizeBytes = taken.PayloadBytes
-	bundle := newFile(&description)
+	bundle := &file{File: &description, outcome: new(newOutcome())}
 	bundle.header, bundle.members = n.sim.buildHeader(&description), slices.Clone(q.members[:taken.MemberCount])
 	bundle.header.ID = manifest.FileID{Station: n.id, Epoch: n.epoch, Sequence: manifest.FirstBundleSequence + n.bundleCount}
 	bundle.header.AcceptedAt = oldest.header.AcceptedAt
@@ -81,7 +81,7 @@ func (n *node) takeBundle(q *memberQueue) *file {
 	q.members, q.MemberCount, q.PayloadBytes = q.members[taken.MemberCount:], q.MemberCount-taken.MemberCount, q.PayloadBytes-taken.PayloadBytes
 	n.store.usedBytes -= taken.PayloadBytes
 	n.store.sourceCount -= taken.MemberCount
-	return &bundle
+	return bundle
 }
 
 // listOffered returns the files of the scenario that travel as f.

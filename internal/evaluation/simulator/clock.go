@@ -12,15 +12,17 @@ const startTime = 1_798_761_600
 
 // hardwareClock is a node's [clock.Source].
 type hardwareClock struct {
-	sim           *simulation
+	node          *node
 	offsetSeconds float64
 }
 
 func (c *hardwareClock) Now() time.Time {
-	return time.Unix(int64(startTime+c.sim.nowSeconds+c.offsetSeconds), 0)
+	return time.Unix(int64(startTime+c.node.getSeconds()+c.offsetSeconds), 0)
 }
 
-func (c *hardwareClock) Uptime() time.Duration { return time.Duration(c.sim.nowSeconds) * time.Second }
+func (c *hardwareClock) Uptime() time.Duration {
+	return time.Duration(c.node.getSeconds()) * time.Second
+}
 
 func (n *node) getTime() fleet.Time { return n.clock.Read().Time }
 
@@ -39,7 +41,7 @@ func (n *node) powerOn() {
 	if n.role != fleet.RoleRelay || len(n.links) > 0 || !options.ResetRelayClocks && !options.RestartRelays {
 		return
 	}
-	n.hardwareClock.offsetSeconds = -(startTime + n.sim.nowSeconds)
+	n.hardwareClock.offsetSeconds = -(startTime + n.getSeconds())
 	if options.RestartRelays {
 		n.start(n.listRecords())
 	} else {

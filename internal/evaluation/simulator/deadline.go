@@ -3,6 +3,7 @@ package simulator
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"courier/internal/evaluation/scenario"
 )
@@ -29,15 +30,23 @@ func (sim *simulation) scheduleDeadlines() {
 	if deadline == 0 {
 		return
 	}
-	// A delivery is recorded, with its exact time, at the end of the link's step.
-	getCheckSeconds := func(f *file) float64 { return f.TimeSeconds + float64(deadline) + 2*maxStepSeconds }
-	toleratedBytes := sim.scenario.OfferedBytes() / 100
-	scheduleInOrder(sim, sim.files, getCheckSeconds, func(f *file) {
-		if scenario.Latency(f.deliverySeconds-f.TimeSeconds) > deadline {
-			toleratedBytes -= f.SizeBytes
+	files, toleratedBytes := sim.scenario.Files, sim.scenario.OfferedBytes()/100
+	var scheduleCheck func(index int)
+	scheduleCheck = func(index int) {
+		if index == len(files) {
+			return
 		}
-		if toleratedBytes < 0 {
-			sim.deadlineErr = DeadlineError{f.TimeSeconds}
-		}
-	})
+		// A delivery is recorded, with its exact time, at the end of the link's step. A check stops all nodes, so it waits for the full hour.
+		checkSeconds := math.Ceil((files[index].TimeSeconds+float64(deadline)+2*maxStepSeconds)/scenario.Hour) * scenario.Hour
+		sim.scheduleEvent(checkSeconds, func() {
+			if scenario.Latency(sim.outcomes[index].deliverySeconds-files[index].TimeSeconds) > deadline {
+				toleratedBytes -= files[index].SizeBytes
+			}
+			if toleratedBytes < 0 {
+				sim.deadlineErr = DeadlineError{files[index].TimeSeconds}
+			}
+			scheduleCheck(index + 1)
+		})
+	}
+	scheduleCheck(0)
 }

@@ -29,7 +29,11 @@ func (sim *simulation) scheduleOperations() error {
 		sim.nodes[s.BaseIndex()].scheduler.ImportPlan(startTime, plan)
 	}
 	if sim.options.AnnouncesTrips {
-		scheduleInOrder(sim, sim.scenario.Trips, func(t *scenario.Trip) float64 { return t.TimeSeconds }, sim.announceTrip)
+		trips := sim.scenario.Trips
+		sim.scheduleInOrder(len(trips), func(index int) ([2]int, float64) {
+			return [2]int{trips[index].Node, trips[index].Node}, trips[index].TimeSeconds
+		},
+			func(index int) { sim.announceTrip(&trips[index]) })
 	}
 	return nil
 }
@@ -41,7 +45,7 @@ func (sim *simulation) announceTrip(trip *scenario.Trip) {
 	}
 	now := n.getTime()
 	convertSeconds := func(seconds float64) fleet.Time {
-		return now + fleet.Time(seconds-sim.nowSeconds+n.lateness.GetSeconds(sim.nowSeconds))
+		return now + fleet.Time(seconds-n.getSeconds()+n.lateness.GetSeconds(n.getSeconds()))
 	}
 	n.scheduler.AnnounceTrip(now, custody.Trip{
 		Next: sim.nodes[trip.Next].id, Departure: convertSeconds(trip.DepartureSeconds), Arrival: convertSeconds(trip.ArrivalSeconds),
@@ -53,16 +57,16 @@ func (sim *simulation) announceTrip(trip *scenario.Trip) {
 func (sim *simulation) beginContact(scheduled *scenario.Contact) {
 	a, b := sim.nodes[scheduled.NodeA], sim.nodes[scheduled.NodeB]
 	contact := sim.options.DelayContact(sim.scenario, *scheduled, a.lateness.GetSeconds(scheduled.StartSeconds), b.lateness.GetSeconds(scheduled.StartSeconds))
-	contact.StartSeconds = max(contact.StartSeconds, sim.nowSeconds)
+	contact.StartSeconds = max(contact.StartSeconds, a.getSeconds())
 	previous := slices.IndexFunc(a.links, func(l *link) bool { return l.Pair() == contact.Pair() })
 	if previous >= 0 {
 		contact.StartSeconds = max(contact.StartSeconds, a.links[previous].EndSeconds)
 	}
 	switch {
 	case contact.StartSeconds >= contact.EndSeconds:
-	case contact.StartSeconds > sim.nowSeconds || previous >= 0: // A stay that goes on can delay it further.
-		sim.scheduleEvent(contact.StartSeconds, func() { sim.beginContact(scheduled) })
-	case sim.nowSeconds == scheduled.StartSeconds || a.stopCount+b.stopCount == 0:
+	case contact.StartSeconds > a.getSeconds() || previous >= 0: // A stay that goes on can delay it further.
+		a.scheduleEventWith(b, contact.StartSeconds, func() { sim.beginContact(scheduled) })
+	case a.getSeconds() == scheduled.StartSeconds || a.stopCount+b.stopCount == 0:
 		sim.openLink(&contact, nil)
 	}
 }
@@ -82,9 +86,9 @@ func (l *link) endWindow() {
 	if !slices.Contains(l.ends[0].links, l) {
 		return
 	}
-	vehicle, nowSeconds, seconds := l.findVehicle(), l.sim.nowSeconds, 0.0
+	vehicle, nowSeconds, seconds := l.findVehicle(), l.getSeconds(), 0.0
 	if vehicle != nil && l.stayedSeconds == 0 {
-		l.sim.recorder.stopSeconds += nowSeconds - l.StartSeconds
+		vehicle.counters.stopSeconds += nowSeconds - l.StartSeconds
 	}
 	if vehicle != nil && vehicle.stayEndSeconds <= nowSeconds {
 		seconds = vehicle.lateness.AddStay(nowSeconds, l.chooseStay(vehicle))
@@ -93,9 +97,9 @@ func (l *link) endWindow() {
 		l.cut()
 		return
 	}
-	l.sim.recorder.StaySeconds += seconds
+	vehicle.counters.StaySeconds += seconds
 	l.stayedSeconds, l.EndSeconds, vehicle.stayEndSeconds = l.stayedSeconds+seconds, l.EndSeconds+seconds, nowSeconds+seconds
-	l.sim.scheduleEvent(l.EndSeconds, l.endWindow)
+	l.scheduleEvent(l.EndSeconds, l.endWindow)
 	l.runStep()
 }
 

@@ -15,7 +15,7 @@ func (e *endpoint) applyEviction() {
 		e.scheduler.EvictFile(f.header.ID)
 	}
 	e.store.removePrefixes(func(id piece.ID) bool {
-		return id.File != eviction.ForFile && e.store.getIndexes(e.sim.fileByID[id.File]).IsEmpty()
+		return id.File != eviction.ForFile && e.store.getIndexes(id.File).IsEmpty()
 	})
 	e.scheduler.SetUsage(e.getUsage())
 }

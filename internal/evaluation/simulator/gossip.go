@@ -83,8 +83,8 @@ func (l *link) exchangeGossip() {
 	for i, e := range l.listEnds() {
 		l.sendRecords(e, l.meter.limitThirdPartyHints(other[i]))
 	}
-	if first := &l.ends[0]; first.peerSummary.CarriesAllStations() && l.sim.nowSeconds >= l.allStationsDueSeconds {
-		if l.allStationsDueSeconds = l.sim.nowSeconds + allStationsSeconds; !first.peerSummary.SendsAllStationsFirst() {
+	if first := &l.ends[0]; first.peerSummary.CarriesAllStations() && l.getSeconds() >= l.allStationsDueSeconds {
+		if l.allStationsDueSeconds = l.getSeconds() + allStationsSeconds; !first.peerSummary.SendsAllStationsFirst() {
 			first = first.peer
 		}
 		for _, e := range []*endpoint{first, first.peer} {

@@ -66,11 +66,14 @@ type endpoint struct {
 	gossipedRevision uint64
 	// nextOffer is planned and waits for the link, if hasNextOffer is set.
 	nextOffer    scheduler.Transfer
+	nextFile     *file
 	hasNextOffer bool
 	// tiedBytes is what this end has offered while both ends had equal ranks.
 	tiedBytes int64
 	// conflictsAgedSeconds is the time up to which ageConflicts has counted.
 	conflictsAgedSeconds float64
+	// isWakeScheduled is set if [link.wakeLater] has queued an event since the last step.
+	isWakeScheduled bool
 	// member is nil unless the node's contacts take turns.
 	member *turns.Member
 }
@@ -79,20 +82,21 @@ func (l *link) listEnds() [2]*endpoint { return [2]*endpoint{&l.ends[0], &l.ends
 
 // openLink performs the handshake, unless the contact is too short for it.
 func (sim *simulation) openLink(contact *scenario.Contact, meter *meter) {
+	a, b := sim.nodes[contact.NodeA], sim.nodes[contact.NodeB]
 	l := &link{
 		Contact:          contact,
 		sim:              sim,
 		meter:            meter,
-		idleSinceSeconds: sim.nowSeconds,
-		busyUntilSeconds: sim.nowSeconds + HandshakeRoundTrips*contact.RTTMilliseconds/1000,
+		idleSinceSeconds: a.getSeconds(),
+		busyUntilSeconds: a.getSeconds() + HandshakeRoundTrips*contact.RTTMilliseconds/1000,
 		stepSeconds:      min(maxStepSeconds, (contact.EndSeconds-contact.StartSeconds)/minStepsPerContact),
 	}
 	l.controlUntilSeconds = l.busyUntilSeconds
-	l.ends = [2]endpoint{{node: sim.nodes[contact.NodeA], peer: &l.ends[1]}, {node: sim.nodes[contact.NodeB], peer: &l.ends[0]}}
+	l.ends = [2]endpoint{{node: a, peer: &l.ends[1]}, {node: b, peer: &l.ends[0]}}
 	if !l.sendControl(handshakeBytes) {
 		return
 	}
-	sim.recorder.recordContact(l.ends[0].node, l.ends[1].node, sim.nowSeconds)
+	a.meetings = append(a.meetings, meeting{a.getSeconds(), [2]int32{a.index, b.index}})
 	var clocks [2]clock.Reading
 	for i, e := range l.listEnds() {
 		e.powerOn()
@@ -105,13 +109,13 @@ func (sim *simulation) openLink(contact *scenario.Contact, meter *meter) {
 	l.exchangeHellos()
 	for i, e := range l.listEnds() {
 		if e.links = append(e.links, l); len(e.links) == 1 {
-			e.linkedSinceSeconds = sim.nowSeconds
+			e.linkedSinceSeconds = a.getSeconds()
 		}
 		e.contact = e.scheduler.AcceptHello(e.clock, scheduler.Peer{ID: e.peer.id, Role: e.peer.role, Kind: e.peer.Kind, Limit: meter.getLimit()}, clocks[1-i], e.getUsage())
-		e.conflictsAgedSeconds = sim.nowSeconds
+		e.conflictsAgedSeconds = a.getSeconds()
 		l.joinTurns(e)
 		if e.role == fleet.RoleRelay && e.peer.role == fleet.RoleBase {
-			sim.recorder.recordPresentedPieces(e.store)
+			e.peer.recordPresentedPieces(e.store)
 		}
 	}
 	l.openGossip()
@@ -121,7 +125,7 @@ func (sim *simulation) openLink(contact *scenario.Contact, meter *meter) {
 		e.wakeLinks(l)
 	}
 	// The cut is queued now so that it precedes any contact of the pair that starts at the same time.
-	sim.scheduleEvent(l.EndSeconds, l.endWindow)
+	l.scheduleEvent(l.EndSeconds, l.endWindow)
 	l.runStep()
 }
 
@@ -129,10 +133,10 @@ func (sim *simulation) openLink(contact *scenario.Contact, meter *meter) {
 // before the cut. They overtake queued payload.
 func (l *link) sendControl(byteCount int) bool {
 	seconds := float64(byteCount) / l.BytesPerSecond()
-	if l.controlUntilSeconds = max(l.controlUntilSeconds, l.sim.nowSeconds) + seconds; l.controlUntilSeconds > l.EndSeconds || !l.meter.spendBytes(int64(byteCount)) {
+	if l.controlUntilSeconds = max(l.controlUntilSeconds, l.getSeconds()) + seconds; l.controlUntilSeconds > l.EndSeconds || !l.meter.spendBytes(int64(byteCount)) {
 		return false
 	}
-	l.busyUntilSeconds = max(l.busyUntilSeconds, l.sim.nowSeconds) + seconds
+	l.busyUntilSeconds = max(l.busyUntilSeconds, l.getSeconds()) + seconds
 	l.overtakenSeconds += seconds
 	l.countBytes(int64(byteCount), 0)
 	return true
@@ -141,9 +145,9 @@ func (l *link) sendControl(byteCount int) bool {
 func (l *link) countBytes(controlBytes, payloadBytes int64) {
 	l.linkBytes += controlBytes + payloadBytes
 	if l.meter != nil {
-		l.sim.recorder.MeteredBytes += controlBytes + payloadBytes
+		l.ends[0].counters.MeteredBytes += controlBytes + payloadBytes
 	}
-	traffic := &l.sim.recorder.traffic
+	traffic := &l.ends[0].counters.traffic
 	traffic.AddLinkBytes(l.ends[0].Role, l.ends[1].Role, controlBytes+payloadBytes)
 	traffic.ControlBytes += controlBytes
 }
@@ -155,7 +159,7 @@ func (l *link) sendPeerState(receiver *endpoint) {
 }
 
 func (l *link) runStep() {
-	nowSeconds := l.sim.nowSeconds
+	nowSeconds := l.getSeconds()
 	revisions := [2]uint64{l.ends[0].ledger.Revision(), l.ends[1].ledger.Revision()}
 	finished := l.receiveTransfers()
 	l.exchangeGossip()
@@ -197,7 +201,7 @@ func (l *link) runStep() {
 func (l *link) ageConflicts(receiver *endpoint) {
 	expectsPayload := slices.ContainsFunc(l.queue, func(t *transfer) bool { return t.sender != receiver && !t.admitted.IsEmpty() })
 	timeoutSeconds := config.DefaultContactTimeout.Seconds()
-	for ; receiver.conflictsAgedSeconds+timeoutSeconds <= l.sim.nowSeconds; receiver.conflictsAgedSeconds += timeoutSeconds {
+	for ; receiver.conflictsAgedSeconds+timeoutSeconds <= l.getSeconds(); receiver.conflictsAgedSeconds += timeoutSeconds {
 		if !expectsPayload {
 			receiver.contact.AgeConflicts()
 		}
@@ -207,19 +211,13 @@ func (l *link) ageConflicts(receiver *endpoint) {
 // scheduleStep replaces the scheduled step.
 func (l *link) scheduleStep(seconds float64) {
 	l.stepNumber++
-	l.nextStepSeconds = seconds
+	l.nextStepSeconds, l.ends[0].isWakeScheduled, l.ends[1].isWakeScheduled = seconds, false, false
 	if stepNumber := l.stepNumber; seconds < l.EndSeconds {
-		l.sim.scheduleEvent(seconds, func() {
+		l.scheduleEvent(seconds, func() {
 			if l.stepNumber == stepNumber {
 				l.runStep()
 			}
 		})
-	}
-}
-
-func (l *link) wake() {
-	if seconds := max(l.sim.nowSeconds, l.lastStepSeconds+l.stepSeconds/wakesPerStep); len(l.queue) == 0 && seconds < l.nextStepSeconds {
-		l.scheduleStep(seconds)
 	}
 }
 
@@ -236,7 +234,6 @@ func (l *link) cut() {
 	for _, t := range slices.Concat(unconfirmed, l.queue) {
 		t.sender.contact.ReturnUnsent(t.offer, t.admitted.Subtract(t.whole).Subtract(piece.CollectIndexes(t.resumed)))
 		t.releaseDevices()
-		t.unregister()
 	}
 	for _, e := range l.listEnds() {
 		e.commit()
@@ -247,7 +244,7 @@ func (l *link) cut() {
 		e.contact.End(e.getTime(), l.linkBytes)
 		e.links = slices.DeleteFunc(e.links, func(other *link) bool { return other == l })
 		if e.IsVehicle() && len(e.links) == 0 {
-			l.sim.recorder.VehicleContactSeconds += l.sim.nowSeconds - e.linkedSinceSeconds
+			e.counters.VehicleContactSeconds += l.getSeconds() - e.linkedSinceSeconds
 		}
 		e.assignTurns()
 		e.scanProtection()

@@ -15,9 +15,13 @@ import (
 // node is one simulated daemon with its disk.
 type node struct {
 	scenario.Node
-	sim  *simulation
-	id   fleet.NodeID
-	role fleet.Role
+	sim   *simulation
+	index int32 // in sim.nodes
+	id    fleet.NodeID
+	role  fleet.Role
+
+	// eventSeconds is the time of the node's latest event in a parallel run.
+	eventSeconds float64
 
 	store *store
 	// peakBytes is the highest use of the store so far.
@@ -32,9 +36,8 @@ type node struct {
 	epoch     fleet.Epoch
 	ledger    *custody.Ledger
 	scheduler *scheduler.Scheduler
-	// settled is what has been removed from the store; hasNewAck is set if the ledger has more.
-	settled   custody.IDSet
-	hasNewAck bool
+	// newlySettled is what the ledger has settled and the store may still have.
+	newlySettled []custody.IDSet
 
 	links         []*link
 	hardwareClock hardwareClock
@@ -43,6 +46,7 @@ type node struct {
 	stationState
 	driverState
 	deviceState
+	nodeRecord
 }
 
 func newNode(sim *simulation, description scenario.Node) (*node, error) {
@@ -51,7 +55,8 @@ func newNode(sim *simulation, description scenario.Node) (*node, error) {
 		return nil, err
 	}
 	id := fleet.ComputeNodeID(description.Name)
-	n := &node{Node: description, sim: sim, id: id, role: role, store: newStore(), hardwareClock: hardwareClock{sim: sim}}
+	n := &node{Node: description, sim: sim, index: int32(len(sim.nodes)), id: id, role: role, store: newStore()}
+	n.hardwareClock.node = n
 	n.bundlingPolicy = sim.options.buildBundlingPolicy()
 	n.complies = sim.options.Complies(description)
 	return n, nil
@@ -68,10 +73,8 @@ func (n *node) start(records []*custody.Record) {
 	}
 	n.ledger.Acknowledge(n.delivered)
 	n.restartClock()
-	n.settled, n.hasNewAck = custody.IDSet{}, true
-	n.ledger.Watch(func(_, added *custody.Record) {
-		n.hasNewAck = n.hasNewAck || added != nil && added.Body.Kind() == custody.KindAck
-	})
+	n.newlySettled = []custody.IDSet{n.ledger.Settled()}
+	n.ledger.WatchSettled(func(added custody.IDSet) { n.newlySettled = append(n.newlySettled, added) })
 	config := scheduler.Config{Self: n.id, Role: n.role, Kind: n.Kind, NewPolicy: n.sim.options.NewPolicy, Seed: n.sim.random.Uint64()}
 	if config.IsNewestFirst = n.sim.options.IsNewestFirst; n.IsVehicle() {
 		config.StayShare = n.sim.options.StayShare
@@ -100,25 +103,24 @@ func (n *node) getUsage() piece.Usage {
 
 // removeSettled frees the space of the files whose ack is new, and reports the disk use.
 func (n *node) removeSettled() {
-	if n.hasNewAck {
-		acked := n.ledger.Settled().Subtract(n.settled)
-		n.settled, n.hasNewAck = n.ledger.Settled(), false
+	for _, acked := range n.newlySettled {
 		for _, f := range n.store.removeFiles(acked) {
 			if !f.isDelivered() {
-				n.sim.reportViolation("P4: %s dropped %s before its delivery", n.Name, f.Path)
+				n.reportViolation("P4: %s dropped %s before its delivery", n.Name, f.Path)
 			}
 			if n.role == fleet.RoleStation {
 				n.countAck(f)
 			}
 		}
 	}
+	n.newlySettled = nil
 	n.scheduler.SetUsage(n.getUsage())
 }
 
 // receivePieces stores pieces of which the last arrived at arrivalSeconds. The base delivers a file
 // once it has k.
 func (n *node) receivePieces(f *file, indexes piece.IndexSet, arrivalSeconds float64) {
-	if n.fullDiskCount > 0 || f.isDelivered() && n.settled.Contains(f.header.ID) {
+	if n.fullDiskCount > 0 || n.ledger.IsSettled(f.header.ID) && f.isDelivered() {
 		return
 	}
 	storedCount := n.store.addPieces(f, indexes)
@@ -134,8 +136,8 @@ func (n *node) receivePieces(f *file, indexes piece.IndexSet, arrivalSeconds flo
 	default:
 		f.isDecoding = true
 		seconds := n.reserveCoding(f.lastArrivalSeconds, f.SizeBytes)
-		n.sim.scheduleEvent(max(seconds, n.sim.nowSeconds), func() {
-			if f.isDecoding = false; n.store.getIndexes(f).Len() >= int(f.header.K) {
+		n.scheduleEvent(max(seconds, n.getSeconds()), func() {
+			if f.isDecoding = false; n.store.getIndexes(f.header.ID).Len() >= int(f.header.K) {
 				n.deliverFile(f, seconds)
 				n.commit()
 				n.wakeLinks(nil)
@@ -152,7 +154,7 @@ func (n *node) deliverFile(f *file, seconds float64) {
 	for _, offered := range f.listOffered() {
 		if !offered.isDelivered() { // A station that was rolled back bundles its members again.
 			offered.deliverySeconds = seconds
-			n.sim.recorder.backlogBytes -= offered.SizeBytes
+			n.counters.backlogBytes -= offered.SizeBytes
 			n.sim.undeliveredCount--
 		}
 	}
@@ -169,23 +171,14 @@ func (n *node) discardPieces(f *file, indexes piece.IndexSet) {
 func (n *node) commit() {
 	n.peakBytes = max(n.peakBytes, n.store.usedBytes)
 	if n.store.usedBytes > n.DiskBytes {
-		n.sim.reportViolation("%s stores %d bytes, above its quota of %d", n.Name, n.store.usedBytes, n.DiskBytes)
+		n.reportViolation("%s stores %d bytes, above its quota of %d", n.Name, n.store.usedBytes, n.DiskBytes)
 	}
 	if len(n.newlyDelivered) > 0 {
 		ids := custody.NewIDSet(n.newlyDelivered...)
 		n.delivered, n.newlyDelivered = n.delivered.Union(ids), n.newlyDelivered[:0]
 		n.ledger.Acknowledge(ids)
-		n.sim.recorder.recordAcks(n.ledger)
+		n.recordAcks(ids)
 	}
 	n.removeSettled()
 	n.scheduler.Publish(n.getTime())
-}
-
-// wakeLinks makes the node's idle links react to a change of its ledger or store.
-func (n *node) wakeLinks(excluded *link) {
-	for _, l := range n.links {
-		if l != excluded {
-			l.wake()
-		}
-	}
 }

@@ -65,7 +65,7 @@ func (t *transfer) reserveDevices(linkSeconds float64) {
 	for _, e := range l.listEnds() {
 		for device, cost := range e.computeByteCost(e == t.sender, t.admitted, t.file.header.K) {
 			if cost > 0 {
-				e.busyUntil[device] = max(e.busyUntil[device], l.sim.nowSeconds) + cost*linkSeconds*l.BytesPerSecond()
+				e.busyUntil[device] = max(e.busyUntil[device], l.getSeconds()) + cost*linkSeconds*l.BytesPerSecond()
 				endSeconds, t.slowdown = max(endSeconds, e.busyUntil[device]), max(t.slowdown, cost*l.BytesPerSecond())
 			}
 		}
@@ -96,7 +96,7 @@ func (l *link) joinTurns(e *endpoint) {
 		return
 	}
 	e.member = e.contact.JoinTurns(func() (out, in scheduler.Flow) { return l.describeFlow(e), l.describeFlow(e.peer) }, func() {
-		if seconds := l.sim.nowSeconds + turnDelaySeconds; (e.hasNextOffer || e.peer.hasNextOffer) && seconds < l.nextStepSeconds {
+		if seconds := l.getSeconds() + turnDelaySeconds; (e.hasNextOffer || e.peer.hasNextOffer) && seconds < l.nextStepSeconds {
 			l.scheduleStep(seconds)
 		}
 	})
@@ -107,7 +107,7 @@ func (l *link) describeFlow(sender *endpoint) (flow scheduler.Flow) {
 		flow.WaitingBytes = int64(sender.nextOffer.Count) * sender.nextOffer.Header.PieceBytes()
 	}
 	if last := len(l.queue) - 1; last >= 0 && l.queue[last].sender == sender {
-		flow.StartedBytes = int64(max(l.busyUntilSeconds-l.sim.nowSeconds, 0) * l.BytesPerSecond() / l.queue[last].slowdown)
+		flow.StartedBytes = int64(max(l.busyUntilSeconds-l.getSeconds(), 0) * l.BytesPerSecond() / l.queue[last].slowdown)
 	}
 	return flow
 }

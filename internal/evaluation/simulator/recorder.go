@@ -1,7 +1,9 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"courier/internal/custody"
 	"courier/internal/evaluation/scenario"
@@ -13,26 +15,67 @@ const (
 	maxViolationCount = 100
 )
 
-// recorder accumulates the measures of a run. Nothing that it stores influences the run.
+// recorder accumulates the measures of the whole fleet. Nothing that it stores influences the run.
 type recorder struct {
 	Diagnostics
+	timeline []Sample
+}
+
+// nodeRecord accumulates the measures of one node's events, which can run beside those of other nodes.
+type nodeRecord struct {
+	counters   counters
+	meetings   []meeting
+	violations []violation
+}
+
+// counters are the measures that are sums over the nodes.
+type counters struct {
+	Counters
 	traffic      scenario.Traffic
 	backlogBytes int64
 	// stopSeconds is the unprolonged time of the complying vehicles at fixed nodes.
 	stopSeconds float64
-	timeline    []Sample
-	violations  []string
-	roundTrips  []*roundTrip
 }
 
-func (sim *simulation) reportViolation(format string, arguments ...any) {
-	if r := &sim.recorder; len(r.violations) < maxViolationCount {
-		r.violations = append(r.violations, fmt.Sprintf("at %.0f s: %s", sim.nowSeconds, fmt.Sprintf(format, arguments...)))
+func (sim *simulation) sumCounters() (sum counters) {
+	for _, n := range sim.nodes {
+		c := &n.counters
+		sum.addCounters(&c.Counters)
+		sum.traffic.StationLinkBytes += c.traffic.StationLinkBytes
+		sum.traffic.RelayLinkBytes += c.traffic.RelayLinkBytes
+		sum.traffic.BaseLinkBytes += c.traffic.BaseLinkBytes
+		sum.traffic.ControlBytes += c.traffic.ControlBytes
+		sum.backlogBytes += c.backlogBytes
+		sum.stopSeconds += c.stopSeconds
+	}
+	return sum
+}
+
+type violation struct {
+	seconds float64
+	text    string
+}
+
+func (n *node) reportViolation(format string, arguments ...any) {
+	if len(n.violations) < maxViolationCount {
+		n.violations = append(n.violations, violation{n.getSeconds(), fmt.Sprintf(format, arguments...)})
 	}
 }
 
+// listViolations returns the earliest violations of all nodes.
+func (sim *simulation) listViolations() (texts []string) {
+	var violations []violation
+	for _, n := range sim.nodes {
+		violations = append(violations, n.violations...)
+	}
+	slices.SortStableFunc(violations, func(a, b violation) int { return cmp.Compare(a.seconds, b.seconds) })
+	for _, v := range violations[:min(len(violations), maxViolationCount)] {
+		texts = append(texts, fmt.Sprintf("at %.0f s: %s", v.seconds, v.text))
+	}
+	return texts
+}
+
 func (sim *simulation) scheduleMeasurements() {
-	sim.recorder.roundTrips = sim.listRoundTrips()
 	endSeconds := sim.scenario.EndSeconds()
 	for index := range sampleCount + 1 {
 		sim.scheduleEvent(endSeconds*float64(index)/sampleCount, sim.recordSample)
@@ -45,7 +88,7 @@ func (sim *simulation) scheduleMeasurements() {
 
 func (sim *simulation) recordSample() {
 	r := &sim.recorder
-	sample, pieceCount := Sample{Seconds: sim.nowSeconds, BacklogBytes: r.backlogBytes}, 0
+	sample, pieceCount := Sample{Seconds: sim.nowSeconds, BacklogBytes: sim.sumCounters().backlogBytes}, 0
 	for _, n := range sim.nodes {
 		if n.role == fleet.RoleBase && sim.options.ObserveBase != nil {
 			sim.options.ObserveBase(n.buildBaseView())
@@ -67,37 +110,32 @@ func (sim *simulation) recordSample() {
 	r.timeline = append(r.timeline, sample)
 }
 
-func (r *recorder) recordContact(a, b *node, nowSeconds float64) {
-	for _, trip := range r.roundTrips {
-		r.RoundTripBytes += trip.recordContact(a, b, nowSeconds)
-	}
-}
-
-func (r *recorder) recordAcks(ledger *custody.Ledger) {
-	for _, record := range ledger.Facts() {
-		if record.Body.Kind() == custody.KindAck {
-			r.MaxAckBytes = max(r.MaxAckBytes, record.SizeBytes())
+// recordAcks follows the base's ack of files.
+func (n *node) recordAcks(files custody.IDSet) {
+	for _, station := range files.ListStations() {
+		for _, record := range n.ledger.ListAcks(station) {
+			n.sim.recorder.MaxAckBytes = max(n.sim.recorder.MaxAckBytes, record.SizeBytes())
 		}
 	}
 }
 
-func (r *recorder) recordPayload(t *transfer, payloadBytes int64) {
+func (r *nodeRecord) recordPayload(t *transfer, payloadBytes int64) {
 	switch f := t.file; {
 	case t.sender.peer.role == fleet.RoleBase:
-		r.Payload.Delivery += payloadBytes
+		r.counters.Payload.Delivery += payloadBytes
 	case t.sender.role == fleet.RoleRelay:
-		r.Payload.RelayCopy += payloadBytes
+		r.counters.Payload.RelayCopy += payloadBytes
 	default:
 		firstCopyBytes := min(payloadBytes, max(int64(f.header.K)*f.header.PieceBytes()-f.stationSentBytes, 0))
-		r.Payload.FirstCopy += firstCopyBytes
-		r.Payload.Redundancy += payloadBytes - firstCopyBytes
+		r.counters.Payload.FirstCopy += firstCopyBytes
+		r.counters.Payload.Redundancy += payloadBytes - firstCopyBytes
 		f.stationSentBytes += payloadBytes
 	}
 }
 
 // recordPresentedPieces counts the pieces of undelivered files that a relay brings to the base.
 // A piece on one relay counts once, however often that relay calls.
-func (r *recorder) recordPresentedPieces(relayStore *store) {
+func (r *nodeRecord) recordPresentedPieces(relayStore *store) {
 	for i := range relayStore.files {
 		stored := &relayStore.files[i]
 		f := stored.file
@@ -109,34 +147,30 @@ func (r *recorder) recordPresentedPieces(relayStore *store) {
 		stored.presentedCount = stored.indexes.Len()
 		if k := int(f.header.K); f.presentedCount >= k && f.presentedIndexes.Len() < k {
 			f.hasDuplicates = true
-			r.DuplicateFiles++
+			r.counters.DuplicateFiles++
 		}
 	}
 }
 
 // recordRefusal counts a partly or wholly declined offer, unless the receiver had no use for the rest.
-func (r *recorder) recordRefusal(t *transfer) {
+func (r *nodeRecord) recordRefusal(t *transfer) {
 	f, receiver := t.file, t.sender.peer
-	if receiver.settled.Contains(f.header.ID) {
+	if receiver.ledger.IsSettled(f.header.ID) {
 		return
 	}
-	covered := receiver.store.getIndexes(f).Union(receiver.scheduler.GetBaseHolding(f.header.ID).Indexes)
-	for _, other := range f.transfers {
-		if other.sender.peer.node == receiver.node {
-			covered = covered.Union(other.admitted)
-		}
-	}
+	covered := receiver.store.getIndexes(f.header.ID).Union(receiver.scheduler.GetBaseHolding(f.header.ID).Indexes)
+	covered = covered.Union(receiver.scheduler.GetReservedIndexes(f.header.ID).Subtract(t.admitted))
 	missingCount := int(f.header.K) - covered.Len()
 	usefulCount := min(t.offer.Count, t.offer.Indexes.Subtract(covered).Len(), missingCount)
 	if t.admitted.Len() >= usefulCount {
 		return
 	}
-	r.SpaceRefusals++
+	r.counters.SpaceRefusals++
 	switch {
 	case usefulCount < missingCount:
 	case receiver.role == fleet.RoleBase:
-		r.BaseCompletingRefusals++
+		r.counters.BaseCompletingRefusals++
 	default:
-		r.RelayCompletingRefusals++
+		r.counters.RelayCompletingRefusals++
 	}
 }

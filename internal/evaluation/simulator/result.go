@@ -29,6 +29,27 @@ type Diagnostics struct {
 	ProtectedP99 scenario.Latency `json:"protected_p99_s"`
 	// RoundTripBytes were still undelivered when news of their offer had been to the base and back.
 	RoundTripBytes int64 `json:"round_trip_bytes"`
+	Counters
+	// StayShare is StaySeconds as a share of the stops that could be prolonged.
+	StayShare float64 `json:"stay_share,omitempty"`
+
+	// MaxAckBytes is the largest encoded ack of one station.
+	MaxAckBytes int `json:"max_ack_bytes"`
+	// StaleDiskShare is the share of the bytes on relays, over time, that belong to delivered files.
+	StaleDiskShare float64 `json:"stale_disk_share"`
+	// PeakDiskShare is the highest sampled share of its quota that any relay used.
+	PeakDiskShare float64 `json:"peak_disk_share"`
+	// PeakPieceCount is the highest sampled number of pieces on all relays.
+	PeakPieceCount int `json:"peak_piece_count"`
+	*Recovery
+	// Stations is empty in a fleet with one station.
+	Stations []StationResult `json:"stations,omitempty"`
+
+	Dropout *Dropout `json:"dropout,omitempty"`
+}
+
+// Counters are the diagnostics that are sums over the nodes.
+type Counters struct {
 	// RefusedFiles were not accepted at their first offer.
 	RefusedFiles int     `json:"refused_files"`
 	Payload      Payload `json:"payload_bytes"`
@@ -38,30 +59,31 @@ type Diagnostics struct {
 	SpaceRefusals           int `json:"space_refusals"`
 	BaseCompletingRefusals  int `json:"base_completing_refusals"`
 	RelayCompletingRefusals int `json:"relay_completing_refusals"`
-	// MaxAckBytes is the largest encoded ack of one station.
-	MaxAckBytes int `json:"max_ack_bytes"`
-	// StaleDiskShare is the share of the bytes on relays, over time, that belong to delivered files.
-	StaleDiskShare float64 `json:"stale_disk_share"`
-	// PeakDiskShare is the highest sampled share of its quota that any relay used.
-	PeakDiskShare float64 `json:"peak_disk_share"`
-	// PeakPieceCount is the highest sampled number of pieces on all relays.
-	PeakPieceCount int `json:"peak_piece_count"`
 	// DuplicateFiles were at some time brought to the base as k or more pieces with fewer than k
 	// distinct indexes.
 	DuplicateFiles int `json:"duplicate_files"`
 
 	// StaySeconds is the time by which all vehicles have stayed longer, and VehicleContactSeconds that in which they had any
-	// contact. StayShare is StaySeconds as a share of the stops that could be prolonged.
+	// contact.
 	StaySeconds           float64 `json:"stay_s,omitempty"`
 	VehicleContactSeconds float64 `json:"vehicle_contact_s"`
-	StayShare             float64 `json:"stay_share,omitempty"`
 	// MeteredBytes is the part of the link bytes that crossed metered contacts.
 	MeteredBytes int64 `json:"metered_bytes,omitempty"`
-	*Recovery
-	// Stations is empty in a fleet with one station.
-	Stations []StationResult `json:"stations,omitempty"`
+}
 
-	Dropout *Dropout `json:"dropout,omitempty"`
+func (c *Counters) addCounters(other *Counters) {
+	c.RefusedFiles += other.RefusedFiles
+	c.Payload.FirstCopy += other.Payload.FirstCopy
+	c.Payload.Redundancy += other.Payload.Redundancy
+	c.Payload.RelayCopy += other.Payload.RelayCopy
+	c.Payload.Delivery += other.Payload.Delivery
+	c.SpaceRefusals += other.SpaceRefusals
+	c.BaseCompletingRefusals += other.BaseCompletingRefusals
+	c.RelayCompletingRefusals += other.RelayCompletingRefusals
+	c.DuplicateFiles += other.DuplicateFiles
+	c.StaySeconds += other.StaySeconds
+	c.VehicleContactSeconds += other.VehicleContactSeconds
+	c.MeteredBytes += other.MeteredBytes
 }
 
 // Payload divides the payload bytes on links by purpose.
@@ -82,10 +104,10 @@ type Sample struct {
 }
 
 // buildResult measures the latencies of files, which sim has carried as payloads.
-func (sim *simulation) buildResult(files []scenario.File, payloads scenario.Payloads) *Result {
-	payloadSeconds, protectionSeconds := make([]float64, len(sim.files)), make([]float64, len(sim.files))
-	for index := range sim.files {
-		f := &sim.files[index]
+func (sim *simulation) buildResult(files []scenario.File) *Result {
+	payloads, sum := sim.payloads, sim.sumCounters()
+	payloadSeconds, protectionSeconds := make([]float64, len(sim.outcomes)), make([]float64, len(sim.outcomes))
+	for index, f := range sim.outcomes {
 		payloadSeconds[index], protectionSeconds[index] = f.deliverySeconds, min(f.protectionSeconds, f.deliverySeconds)
 	}
 	deliverySeconds, readable := payloads.AssembleDeliveries(payloadSeconds)
@@ -100,19 +122,19 @@ func (sim *simulation) buildResult(files []scenario.File, payloads scenario.Payl
 		result.PeakBytes = append(result.PeakBytes, n.peakBytes)
 	}
 	result.ReadableP99 = scenario.MeasureReadableP99(files, readable)
-	result.Traffic = sim.recorder.traffic
-	result.StayShare = result.StaySeconds / max(sim.recorder.stopSeconds, 1)
+	result.Traffic, result.Counters, result.RoundTripBytes = sum.traffic, sum.Counters, sim.measureRoundTrips()
+	result.StayShare = result.StaySeconds / max(sum.stopSeconds, 1)
 	result.Stations = measureStations(sim.scenario.Nodes, files, deliverySeconds, result.ByteP99)
 	result.Recovery = measureRecovery(sim.scenario, files, deliverySeconds)
-	result.Violations = append(result.Violations, sim.recorder.violations...)
+	result.Violations = append(result.Violations, sim.listViolations()...)
 	result.ByteP999, result.ByteP99ByPriority = result.Latencies.ByteQuantile(0.999), map[scenario.Priority]scenario.Latency{}
 	for priority := range priorities {
 		if class := scenario.NewDistribution(files, deliverySeconds, func(index int) bool { return files[index].Priority == priority }); class.Len() > 0 {
 			result.ByteP99ByPriority[priority] = class.ByteQuantile(0.99)
 		}
 	}
-	for index := range sim.files {
-		result.countProtection(&sim.files[index])
+	for index := range sim.outcomes {
+		result.countProtection(&file{File: &payloads.Files[index], outcome: &sim.outcomes[index]})
 	}
 	protection := scenario.NewDistribution(payloads.Files, protectionSeconds, nil)
 	result.ProtectedP50, result.ProtectedP99 = protection.Quantile(0.5), protection.Quantile(0.99)

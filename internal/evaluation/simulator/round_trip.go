@@ -1,45 +1,50 @@
 package simulator
 
-import "courier/internal/fleet"
+import (
+	"cmp"
+	"slices"
 
-// roundTrip follows the news of one station to the base and back, by the fastest contacts. A file that is
-// still undelivered when that news returns has waited for as long as an ack takes.
-type roundTrip struct {
-	station *node
+	"courier/internal/fleet"
+)
+
+// meeting is the start of a link.
+type meeting struct {
+	seconds float64
+	nodes   [2]int32
+}
+
+// measureRoundTrips follows the news of each station to the base and back, by the fastest contacts. It returns the bytes of
+// the files that are still undelivered when that news returns, and so have waited for as long as an ack takes.
+func (sim *simulation) measureRoundTrips() (waitingBytes int64) {
+	var meetings []meeting
+	for _, n := range sim.nodes {
+		meetings = append(meetings, n.meetings...)
+	}
+	slices.SortStableFunc(meetings, func(a, b meeting) int { return cmp.Compare(a.seconds, b.seconds) })
+	indexesByStation := make([][]int32, len(sim.nodes))
+	for index := range sim.scenario.Files {
+		station := sim.scenario.Files[index].Station
+		indexesByStation[station] = append(indexesByStation[station], int32(index))
+	}
 	// outboundSeconds has, for each node, the latest time at the station that it has heard of. inboundSeconds
 	// has the latest that it has heard of by way of the base.
-	outboundSeconds, inboundSeconds map[*node]float64
-	// files are those whose round trip has not ended, oldest first.
-	files []*file
-}
-
-func (sim *simulation) listRoundTrips() (trips []*roundTrip) {
-	tripByStation := map[int]*roundTrip{}
-	for i := range sim.files {
-		f := &sim.files[i]
-		if tripByStation[f.Station] == nil {
-			tripByStation[f.Station] = &roundTrip{sim.nodes[f.Station], map[*node]float64{}, map[*node]float64{}, nil}
-			trips = append(trips, tripByStation[f.Station])
-		}
-		tripByStation[f.Station].files = append(tripByStation[f.Station].files, f)
-	}
-	return trips
-}
-
-// recordContact exchanges the news of a and b. It returns the bytes of the undelivered files whose round
-// trip that ends.
-func (r *roundTrip) recordContact(a, b *node, nowSeconds float64) (waitingBytes int64) {
-	r.outboundSeconds[r.station] = nowSeconds
-	outbound, inbound := max(r.outboundSeconds[a], r.outboundSeconds[b]), max(r.inboundSeconds[a], r.inboundSeconds[b])
-	if a.role == fleet.RoleBase || b.role == fleet.RoleBase {
-		inbound = outbound
-	}
-	for _, n := range [...]*node{a, b} {
-		r.outboundSeconds[n], r.inboundSeconds[n] = outbound, inbound
-	}
-	for ; len(r.files) > 0 && r.files[0].TimeSeconds < r.inboundSeconds[r.station]; r.files = r.files[1:] {
-		if !r.files[0].isDelivered() {
-			waitingBytes += r.files[0].SizeBytes
+	outboundSeconds, inboundSeconds := make([]float64, len(sim.nodes)), make([]float64, len(sim.nodes))
+	for station, indexes := range indexesByStation {
+		clear(outboundSeconds)
+		clear(inboundSeconds)
+		for i := 0; i < len(meetings) && len(indexes) > 0; i++ {
+			a, b, seconds := meetings[i].nodes[0], meetings[i].nodes[1], meetings[i].seconds
+			outboundSeconds[station] = seconds
+			outbound, inbound := max(outboundSeconds[a], outboundSeconds[b]), max(inboundSeconds[a], inboundSeconds[b])
+			if sim.nodes[a].role == fleet.RoleBase || sim.nodes[b].role == fleet.RoleBase {
+				inbound = outbound
+			}
+			outboundSeconds[a], outboundSeconds[b], inboundSeconds[a], inboundSeconds[b] = outbound, outbound, inbound, inbound
+			for ; len(indexes) > 0 && sim.scenario.Files[indexes[0]].TimeSeconds < inboundSeconds[station]; indexes = indexes[1:] {
+				if sim.outcomes[indexes[0]].deliverySeconds > seconds {
+					waitingBytes += sim.scenario.Files[indexes[0]].SizeBytes
+				}
+			}
 		}
 	}
 	return waitingBytes

@@ -10,8 +10,11 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 
 	"courier/internal/evaluation/scenario"
+	"courier/internal/evaluation/simulator/events"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/scheduler"
@@ -20,6 +23,8 @@ import (
 // Options configures a run.
 type Options struct {
 	NewPolicy scheduler.PolicyFactory
+	// HasIndependentPolicies states that the results of NewPolicy share no state, so that a large fleet can run on all cores.
+	HasIndependentPolicies bool
 	// NewOracle, unless nil, replaces NewPolicy with a policy that knows the scenario and its true time.
 	NewOracle func(s *scenario.Scenario, getSeconds func() float64) scheduler.PolicyFactory
 	Seed      uint64
@@ -48,14 +53,18 @@ type simulation struct {
 	options  Options
 	random   *rand.Rand
 
+	// nowSeconds is the time of the latest event that ran alone. See [node.getSeconds].
 	nowSeconds float64
-	events     scheduler.Queue[func()]
+	events     events.Queue
+	isParallel bool
 
 	nodes    []*node
-	files    []file // parallel to scenario.Files
-	fileByID map[manifest.FileID]*file
+	payloads scenario.Payloads
+	outcomes []outcome // parallel to scenario.Files
+	// observedFiles has the offered files if the base is observed.
+	observedFiles []*file
 	// unackedCount is the number of files, offered or not, whose station has not seen their ack.
-	unackedCount     int
+	unackedCount     atomic.Int64
 	undeliveredCount int
 	deadlineErr      error
 	roleByID         map[fleet.NodeID]fleet.Role
@@ -73,48 +82,45 @@ func Run(ctx context.Context, offered *scenario.Scenario, options Options) (*Res
 		scenario:         s,
 		options:          options,
 		random:           rand.New(rand.NewPCG(options.Seed, 0)),
-		files:            make([]file, len(s.Files)),
-		fileByID:         make(map[manifest.FileID]*file, len(s.Files)),
-		unackedCount:     len(s.Files),
+		payloads:         payloads,
+		outcomes:         slices.Repeat([]outcome{newOutcome()}, len(s.Files)),
 		undeliveredCount: len(s.Files),
 	}
 	if options.NewOracle != nil {
 		sim.options.NewPolicy = options.NewOracle(s, func() float64 { return sim.nowSeconds })
 	}
-	for index := range s.Files {
-		f, original := &sim.files[index], payloads.GetOriginal(index)
-		*f = newFile(&s.Files[index])
-		f.mayBeMember, f.contentBytes = original.GrowthSeconds == 0, original.SizeBytes
+	if options.ObserveBase != nil {
+		sim.observedFiles = make([]*file, len(s.Files))
 	}
+	sim.unackedCount.Store(int64(len(s.Files)))
 	if err := sim.startNodes(); err != nil {
 		return nil, err
 	}
+	sim.createQueue()
 	sim.scheduleMeasurements()
 	sim.scheduleFaults()
 	sim.scheduleDeadlines()
 	if err := sim.scheduleOperations(); err != nil {
 		return nil, err
 	}
-	scheduleInOrder(sim, sim.files, func(f *file) float64 { return f.TimeSeconds }, sim.offerFile)
-	scheduleInOrder(sim, s.ListUsableContacts(), func(c *scenario.Contact) float64 { return c.StartSeconds }, sim.beginContact)
-	scheduleInOrder(sim, s.MeteredContacts, func(c *scenario.MeteredContact) float64 { return c.StartSeconds }, sim.beginMeteredContact)
+	sim.scheduleInOrder(len(s.Files), func(index int) ([2]int, float64) {
+		return [2]int{s.Files[index].Station, s.Files[index].Station}, s.Files[index].TimeSeconds
+	}, sim.offerFile)
+	contacts := s.ListUsableContacts()
+	sim.scheduleInOrder(len(contacts), func(index int) ([2]int, float64) { return contacts[index].Pair(), contacts[index].StartSeconds },
+		func(index int) { sim.beginContact(&contacts[index]) })
+	sim.scheduleInOrder(len(s.MeteredContacts), func(index int) ([2]int, float64) {
+		return s.MeteredContacts[index].Pair(), s.MeteredContacts[index].StartSeconds
+	}, func(index int) { sim.beginMeteredContact(&s.MeteredContacts[index]) })
 
-	for endSeconds := s.EndSeconds(); !sim.isFinished() && -sim.events.PeekRank() <= endSeconds; {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		if sim.deadlineErr != nil {
-			return nil, sim.deadlineErr
-		}
-		handleEvent, rank := sim.events.Pop()
-		sim.nowSeconds = -rank
-		handleEvent()
+	if err := cmp.Or(sim.events.Run(ctx, s.EndSeconds(), sim.beginEvent, sim.isFinished), sim.deadlineErr); err != nil {
+		return nil, err
 	}
-	return sim.buildResult(offered.Files, payloads), nil
+	return sim.buildResult(offered.Files), nil
 }
 
 func (sim *simulation) isFinished() bool {
-	return sim.unackedCount == 0 || sim.options.EndsAtDelivery && sim.undeliveredCount == 0
+	return sim.deadlineErr != nil || sim.unackedCount.Load() == 0 || sim.options.EndsAtDelivery && sim.undeliveredCount == 0
 }
 
 func (sim *simulation) startNodes() error {
@@ -133,19 +139,4 @@ func (sim *simulation) startNodes() error {
 		n.start(nil)
 	}
 	return nil
-}
-
-// scheduleEvent runs handleEvent at seconds, after the events already scheduled for that time.
-func (sim *simulation) scheduleEvent(seconds float64, handleEvent func()) {
-	sim.events.Push(handleEvent, -seconds)
-}
-
-// scheduleInOrder handles each of items, which ascend by time, with one queued event at a time.
-func scheduleInOrder[T any](sim *simulation, items []T, getSeconds func(*T) float64, handleItem func(*T)) {
-	if len(items) > 0 {
-		sim.scheduleEvent(getSeconds(&items[0]), func() {
-			handleItem(&items[0])
-			scheduleInOrder(sim, items[1:], getSeconds, handleItem)
-		})
-	}
 }

@@ -19,31 +19,35 @@ var priorities = map[scenario.Priority]manifest.Priority{
 	scenario.PriorityBulk:   manifest.PriorityBulk,
 }
 
+// outcome is what remains of a file when no node has it any more. Only the base writes deliverySeconds, and only the station the rest.
+type outcome struct {
+	deliverySeconds, protectionSeconds float64
+	isAcked                            bool
+}
+
+func newOutcome() outcome {
+	return outcome{deliverySeconds: math.Inf(1), protectionSeconds: math.Inf(1)}
+}
+
 // file is the true state of an offered file, which no node sees.
 type file struct {
 	*scenario.File
+	*outcome
 	header manifest.Header // its ID is set on acceptance
 
-	deliverySeconds     float64
-	protectionSeconds   float64
-	lastArrivalSeconds  float64 // of a piece at the base
-	isAcked, isDecoding bool
+	lastArrivalSeconds float64 // of a piece at the base
+	isDecoding         bool
 	// mayBeMember is set for a finished file, whose size before compression is contentBytes. members is nil except in a bundle.
 	mayBeMember  bool
 	contentBytes int64
 	members      []*file
 
-	transfers        []*transfer // admitted and unfinished
 	stationSentBytes int64
 
 	// The pieces that relays have brought to the base, whether or not it took them.
 	presentedCount   int
 	presentedIndexes piece.IndexSet
 	hasDuplicates    bool
-}
-
-func newFile(description *scenario.File) file {
-	return file{File: description, deliverySeconds: math.Inf(1), protectionSeconds: math.Inf(1)}
 }
 
 func (f *file) isDelivered() bool { return !math.IsInf(f.deliverySeconds, 1) }
@@ -68,16 +72,20 @@ func (sim *simulation) buildHeader(f *scenario.File) manifest.Header {
 	}
 }
 
-func (sim *simulation) offerFile(f *file) {
-	f.header = sim.buildHeader(f.File)
-	sim.recorder.backlogBytes += f.SizeBytes
-	if station := sim.nodes[f.Station]; station.CodingMBPerSecond == 0 {
+func (sim *simulation) offerFile(index int) {
+	f, original := &file{File: &sim.scenario.Files[index], outcome: &sim.outcomes[index]}, sim.payloads.GetOriginal(index)
+	f.header, f.mayBeMember, f.contentBytes = sim.buildHeader(f.File), original.GrowthSeconds == 0, original.SizeBytes
+	if sim.observedFiles != nil {
+		sim.observedFiles[index] = f
+	}
+	station := sim.nodes[f.Station]
+	if station.counters.backlogBytes += f.SizeBytes; station.CodingMBPerSecond == 0 {
 		station.acceptOrRetry(f)
 	} else if f.header.Priority == manifest.PriorityUrgent { // It does not wait for other files.
-		station.reserveCoding(sim.nowSeconds, f.SizeBytes)
-		sim.scheduleEvent(sim.nowSeconds+float64(f.SizeBytes)*invertRate(station.CodingMBPerSecond), func() { station.acceptOrRetry(f) })
+		station.reserveCoding(station.getSeconds(), f.SizeBytes)
+		station.scheduleEvent(station.getSeconds()+float64(f.SizeBytes)*invertRate(station.CodingMBPerSecond), func() { station.acceptOrRetry(f) })
 	} else {
-		sim.scheduleEvent(station.reserveCoding(sim.nowSeconds, f.SizeBytes), func() { station.acceptOrRetry(f) })
+		station.scheduleEvent(station.reserveCoding(station.getSeconds(), f.SizeBytes), func() { station.acceptOrRetry(f) })
 	}
 }
 
@@ -85,14 +93,14 @@ func (n *node) acceptOrRetry(f *file) {
 	if n.acceptFile(f) {
 		return
 	}
-	n.sim.recorder.RefusedFiles++
+	n.counters.RefusedFiles++
 	if n.refused = append(n.refused, f); len(n.refused) == 1 {
 		n.scheduleRetry()
 	}
 }
 
 func (n *node) scheduleRetry() {
-	n.sim.scheduleEvent(n.sim.nowSeconds+scenario.RetryIntervalSeconds, func() {
+	n.scheduleEvent(n.getSeconds()+scenario.RetryIntervalSeconds, func() {
 		if n.refused = slices.DeleteFunc(n.refused, n.acceptFile); len(n.refused) > 0 {
 			n.scheduleRetry()
 		}
@@ -121,15 +129,14 @@ func (n *node) acceptFile(f *file) bool {
 
 // addSource lets the scheduler send a file or a bundle.
 func (n *node) addSource(f *file) {
-	n.sim.fileByID[f.header.ID] = f
 	n.unprotected = append(n.unprotected, f)
 	n.store.addSource(f)
 	n.scheduler.AddSource(f.header)
 	n.scheduler.SetUsage(n.getUsage())
 	n.wakeLinks(nil)
-	if f.header.Priority == manifest.PriorityUrgent { // its latency on an open link can be less than a step
+	if f.header.Priority == manifest.PriorityUrgent && !n.sim.isParallel { // its latency on an open link can be less than a step
 		for _, l := range n.links {
-			l.scheduleStep(n.sim.nowSeconds)
+			l.scheduleStep(n.getSeconds())
 		}
 	}
 }
@@ -139,21 +146,21 @@ func (n *node) countAck(f *file) {
 	for _, offered := range f.listOffered() {
 		if n.store.sourceCount--; !offered.isAcked {
 			offered.isAcked = true
-			n.sim.unackedCount--
+			n.sim.unackedCount.Add(-1)
 		}
 	}
 }
 
-// checkProtection reports whether f is delivered or has been protected, and records when the
+// checkProtection reports whether f is acked or has been protected, and records when the
 // station first sees the latter.
 func (n *node) checkProtection(f *file) bool {
-	if f.isDelivered() || f.protectionSeconds <= n.sim.nowSeconds {
+	if f.isAcked || n.ledger.IsSettled(f.header.ID) || f.protectionSeconds <= n.getSeconds() {
 		return true
 	}
 	if !n.scheduler.IsProtected(f.header) {
 		return false
 	}
-	f.protectionSeconds = n.sim.nowSeconds
+	f.protectionSeconds = n.getSeconds()
 	for _, member := range f.members {
 		member.protectionSeconds = min(member.protectionSeconds, f.protectionSeconds)
 	}
@@ -161,8 +168,8 @@ func (n *node) checkProtection(f *file) bool {
 }
 
 func (n *node) scanProtection() {
-	if n.sim.nowSeconds >= n.nextProtectionScanSeconds {
-		n.nextProtectionScanSeconds = n.sim.nowSeconds + protectionScanSeconds
+	if n.getSeconds() >= n.nextProtectionScanSeconds {
+		n.nextProtectionScanSeconds = n.getSeconds() + protectionScanSeconds
 		n.unprotected = slices.DeleteFunc(n.unprotected, n.checkProtection)
 	}
 }

@@ -54,9 +54,17 @@ func (s *store) ensureFile(f *file) *storedFile {
 	return &s.files[position]
 }
 
-func (s *store) getIndexes(f *file) piece.IndexSet {
-	if position, exists := s.positions[f.header.ID]; exists {
-		return s.files[position].indexes
+// findFile is like ensureFile, but returns nil if the store has no entry.
+func (s *store) findFile(id manifest.FileID) *storedFile {
+	if position, exists := s.positions[id]; exists {
+		return &s.files[position]
+	}
+	return nil
+}
+
+func (s *store) getIndexes(id manifest.FileID) piece.IndexSet {
+	if stored := s.findFile(id); stored != nil {
+		return stored.indexes
 	}
 	return piece.IndexSet{}
 }

@@ -30,6 +30,7 @@ type transfer struct {
 func (l *link) fillQueue(untilSeconds float64) {
 	planOffer := func(e *endpoint) {
 		if e.nextOffer, e.hasNextOffer = e.contact.PlanTransfer(e.getTime()); e.hasNextOffer {
+			e.nextFile = e.store.findFile(e.nextOffer.Header.ID).file
 			l.sendRecords(e, e.ledger.ListBeforeOffer(e.peerSummary, e.nextOffer.Header.ID.Station))
 		}
 	}
@@ -67,7 +68,7 @@ func (l *link) selectSender() *endpoint {
 
 // queueTransfer has the receiver answer offer, and reserves link time for what it admits.
 func (l *link) queueTransfer(sender *endpoint, offer scheduler.Transfer) {
-	f, receiver := l.sim.fileByID[offer.Header.ID], sender.peer
+	f, receiver := sender.nextFile, sender.peer
 	t := &transfer{link: l, sender: sender, file: f, offer: offer, slowdown: 1, resumed: receiver.store.listResumable(f)}
 	resumable := piece.CollectIndexes(t.resumed)
 	t.admitted = receiver.contact.Admit(scheduler.Offer{
@@ -75,10 +76,10 @@ func (l *link) queueTransfer(sender *endpoint, offer scheduler.Transfer) {
 	}, t.resumed)
 	receiver.applyEviction()
 	if t.admitted.Len() > offer.Count || !t.admitted.Subtract(offer.Indexes).IsEmpty() {
-		l.sim.reportViolation("%s admitted pieces %v of %s from an offer of %d of %v", receiver.Name, t.admitted, f.Path, offer.Count, offer.Indexes)
+		receiver.reportViolation("%s admitted pieces %v of %s from an offer of %d of %v", receiver.Name, t.admitted, f.Path, offer.Count, offer.Indexes)
 	}
 	if t.admitted.Len() < offer.Count {
-		l.sim.recorder.recordRefusal(t)
+		receiver.recordRefusal(t)
 	}
 	readable := sender.readPieces(f, t.admitted)
 	t.whole = readable.Subtract(resumable)
@@ -87,11 +88,11 @@ func (l *link) queueTransfer(sender *endpoint, offer scheduler.Transfer) {
 	l.meter.spendBytes(estimateTransferBytes(f.header, t.admitted.Len()))
 	controlBytes := int64(offerBytes + len(f.Path))
 	l.countBytes(controlBytes, 0)
-	l.busyUntilSeconds = max(l.busyUntilSeconds, l.sim.nowSeconds) + float64(controlBytes)/l.BytesPerSecond()
+	l.busyUntilSeconds = max(l.busyUntilSeconds, l.getSeconds()) + float64(controlBytes)/l.BytesPerSecond()
 	t.reserveDevices(t.getRemainingSeconds())
 	t.startSeconds = l.busyUntilSeconds - l.overtakenSeconds
 	l.busyUntilSeconds += t.getRemainingSeconds()
-	l.queue, f.transfers = append(l.queue, t), append(f.transfers, t)
+	l.queue = append(l.queue, t)
 }
 
 // readPieces returns those of indexes that the node can send. Reading reveals damaged pieces.
@@ -100,9 +101,9 @@ func (n *node) readPieces(f *file, indexes piece.IndexSet) piece.IndexSet {
 		n.discardPieces(f, damaged)
 	}
 	if n.role != fleet.RoleStation {
-		return indexes.Intersect(n.store.getIndexes(f))
+		return indexes.Intersect(n.store.getIndexes(f.header.ID))
 	}
-	if _, hasSource := n.store.positions[f.header.ID]; hasSource {
+	if n.store.findFile(f.header.ID) != nil {
 		return indexes
 	}
 	return piece.IndexSet{}
@@ -130,7 +131,7 @@ func (t *transfer) getRemainingSeconds() float64 {
 
 // getElapsedSeconds returns the link time that the first missing piece has had.
 func (t *transfer) getElapsedSeconds() float64 {
-	return max(t.link.sim.nowSeconds-t.link.overtakenSeconds-t.startSeconds, 0)
+	return max(t.link.getSeconds()-t.link.overtakenSeconds-t.startSeconds, 0)
 }
 
 // receiveTransfers commits the pieces that have arrived, and removes and returns the transfers
@@ -193,26 +194,21 @@ func (t *transfer) keepPrefix() {
 	t.countBytes(0, sentBytes)
 	blockCount := int(sentBytes / int64(frameBytes+header.SealedBlockSize(0)))
 	stripeCount := min(interrupted.FirstStripe+blockCount, header.StripeCount()-1)
-	if stripeCount > 0 && receiver.fullDiskCount == 0 && !receiver.settled.Contains(header.ID) {
+	if stripeCount > 0 && receiver.fullDiskCount == 0 && !receiver.ledger.IsSettled(header.ID) {
 		receiver.store.setPrefix(t.file, interrupted.Index, stripeCount)
 	}
 }
 
 func (t *transfer) countBytes(controlBytes, payloadBytes int64) {
 	t.link.countBytes(controlBytes, payloadBytes)
-	t.link.sim.recorder.recordPayload(t, payloadBytes)
+	t.sender.recordPayload(t, payloadBytes)
 }
 
 // confirm ends the transfer at both ends, after the receiver's holdings have reached the sender.
 func (t *transfer) confirm() {
-	t.unregister()
 	t.sender.peer.contact.Release(t.file.header, t.admitted)
 	t.sender.contact.FinishTransfer(t.offer, t.admitted)
 	if t.sender.role == fleet.RoleStation {
 		t.sender.checkProtection(t.file)
 	}
-}
-
-func (t *transfer) unregister() {
-	t.file.transfers = slices.DeleteFunc(t.file.transfers, func(other *transfer) bool { return other == t })
 }

@@ -115,6 +115,7 @@ func (r Runner) RunPolicy(ctx context.Context, s *scenario.Scenario, policyName 
 	if err != nil {
 		return nil, err
 	}
+	r.HasIndependentPolicies = !r.IsIndexBlind && slices.Contains(policy.ListNames(), fullName)
 	if r.NewPolicy = factory; r.IsIndexBlind {
 		r.NewPolicy = baseline.MakeIndexBlind(factory)
 	}
