@@ -34,6 +34,7 @@ stage_shared_files() {
 	# The low number lets every other file override it.
 	install -D -m 0644 packaging/sysctl.conf "$package_root/usr/lib/sysctl.d/00-courier.conf"
 	install -D packaging/uplink/rclone-hook.sh "$package_root/usr/share/courier/rclone-hook.sh"
+	install -D packaging/events/consumer.py "$package_root/usr/share/courier/consumer.py"
 	install -D packaging/upgrade-hook.sh "$package_root/usr/share/courier/upgrade-hook.sh"
 	install -D -t "$package_root/usr/lib/courier" packaging/mount-node-disk packaging/remount-disk
 	install -D -m 0600 packaging/fallback.nmconnection "$package_root/usr/lib/NetworkManager/system-connections/courier-fallback.nmconnection"

@@ -63,4 +63,5 @@ var BaseEndpointNames = []string{
 	ChecksumsEndpoint.Name, VerifyEndpoint.Name, ContactLogEndpoint.Name, ConfirmEndpoint.Name, RequestEndpoint.Name,
 	HoldPushEndpoint.Name, SettingsEndpoint.Name, LogEndpoint.Name, FilteredRequestEndpoint.Name,
 	PreparePushEndpoint.Name, PushPieceEndpoint.Name, PruneEndpoint.Name, ExportAckEndpoint.Name, LostFilesEndpoint.Name,
+	EventsEndpoint.Name,
 }

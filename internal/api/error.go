@@ -7,6 +7,7 @@ var sentinelsByCode = map[string]error{
 	"not_running":     ErrNotRunning,
 	"quota_exceeded":  ErrQuotaExceeded,
 	"invalid_request": ErrInvalidRequest,
+	"invalid_cursor":  ErrInvalidCursor,
 	"wrong_role":      ErrWrongRole,
 }
 

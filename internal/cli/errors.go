@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	exitSuccess   = 0
-	exitFailure   = 1
-	exitUsage     = 2
-	exitQuotaFull = 3
+	exitSuccess       = 0
+	exitFailure       = 1
+	exitUsage         = 2
+	exitQuotaFull     = 3
+	exitInvalidCursor = 4
 )
 
 // usageError marks an invalid command line.
@@ -47,6 +48,8 @@ func getExitCode(err error) int {
 		return exitUsage
 	case errors.Is(err, api.ErrQuotaExceeded):
 		return exitQuotaFull
+	case errors.Is(err, api.ErrInvalidCursor):
+		return exitInvalidCursor
 	default:
 		return exitFailure
 	}
