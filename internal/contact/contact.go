@@ -285,7 +285,7 @@ func (c *Contact) runEventLoop(ctx context.Context) error {
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		case e := <-c.events:
-			err = c.handleEvents(e)
+			err = c.handleEvents(ctx, e)
 		case <-c.payload.progressed:
 		case <-c.watchVerification():
 			c.answerVerifiedOffers()
@@ -307,15 +307,15 @@ func (c *Contact) runEventLoop(ctx context.Context) error {
 }
 
 // handleEvents handles first and the events that are queued behind it, which then share one update.
-func (c *Contact) handleEvents(first event) error {
-	err := c.handleEvent(first)
+func (c *Contact) handleEvents(ctx context.Context, first event) error {
+	err := c.handleEvent(ctx, first)
 	// The hello is answered alone: the peer's next records would withdraw the hints of its previous
 	// run, which it needs back if it has lost its store.
 	if _, isHello := first.message.(helloMessage); isHello {
 		return err
 	}
 	for queuedCount := len(c.events); queuedCount > 0 && err == nil; queuedCount-- {
-		err = c.handleEvent(<-c.events)
+		err = c.handleEvent(ctx, <-c.events)
 	}
 	return err
 }
@@ -397,7 +397,7 @@ func (c *Contact) sendMessage(m message) {
 	c.outbound.queueControl(m)
 }
 
-func (c *Contact) handleEvent(e event) error {
+func (c *Contact) handleEvent(ctx context.Context, e event) error {
 	c.handledEventCount++
 	switch m := e.message.(type) {
 	case nil:
@@ -416,18 +416,22 @@ func (c *Contact) handleEvent(e event) error {
 		c.needsUpdate = true
 		c.handleRecords(m)
 		c.recordSlots.Release()
+		return c.refuseOutdatedPeer(ctx)
 	default:
 		c.receivedCount++
 		c.needsUpdate = true
-		return c.handleControl(m)
+		return c.handleControl(ctx, m)
 	}
 	return nil
 }
 
-func (c *Contact) handleControl(m message) error {
+func (c *Contact) handleControl(ctx context.Context, m message) error {
 	switch m := m.(type) {
 	case helloMessage:
-		return c.handleHello(m)
+		if err := c.handleHello(m); err != nil {
+			return err
+		}
+		return c.refuseOutdatedPeer(ctx)
 	case comparisonMessage:
 		return c.handleComparison(m)
 	case capacityMessage:

@@ -85,6 +85,7 @@ func (d *daemon) runContact(ctx context.Context, link Link) {
 	startUptime := d.Clock.Uptime()
 	reason := c.Run(ctx)
 	c.hasHungUp = errors.Is(reason, contact.ErrHungUp)
+	d.recordRefusal(link.Peer, reason)
 	status := c.GetStatus()
 	d.Logger.Info("contact ended", "peer", link.Peer.Name, "duration_s", int((d.Clock.Uptime() - startUptime).Seconds()),
 		"sent_bytes", status.SentBytes, "received_bytes", status.ReceivedBytes, "first_block_ms", status.FirstBlockDelay.Milliseconds(),

@@ -57,6 +57,7 @@ type daemon struct {
 	transport Network
 	contacts  contactSet
 	links     linkState
+	outdated  outdatedPeers
 	// unflushedDisk names a disk of the node that fsync does not reach.
 	unflushedDisk string
 	pushes        *push.Service

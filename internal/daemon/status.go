@@ -19,6 +19,7 @@ func (d *daemon) getStoreStatus() api.Status {
 	status.Version, status.ListenAddress = version.String(), d.transport.Address()
 	status.Contacts, status.Totals = d.contacts.list()
 	d.addKeyWarnings(&status)
+	d.addOutdatedPeerWarning(&status)
 	d.addLinkStatus(&status)
 	d.addStatusPage(&status)
 	d.pushes.AddStatus(&status)

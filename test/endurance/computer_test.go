@@ -15,9 +15,8 @@ import (
 
 const (
 	stationName = "volcano"
-	// releaseRelayName starts with -release-binary, which is previousRelease.
+	// releaseRelayName starts with -release-binary.
 	releaseRelayName = "truck-4"
-	previousRelease  = "0.2.0"
 )
 
 // computer is a node, and the files of courier's package in the parent of its node directory.
@@ -47,11 +46,10 @@ func (d *deployment) installComputer(name, role string) *computer {
 	directory, err := os.MkdirTemp(d.directory, name+"-")
 	d.requireSuccess(err)
 	c := &computer{Node: clitest.OpenNode(d, name, filepath.Join(directory, "node")), role: role, installedBinary: clitest.GetBinary(d)}
-	hookPath := "../../packaging/upgrade-hook.sh"
 	if name == releaseRelayName && *releaseBinary != "" {
-		c.installedBinary, hookPath = *releaseBinary, "testdata/upgrade-hook-0.2.0.sh"
+		c.installedBinary = *releaseBinary
 	}
-	hookPath, err = filepath.Abs(hookPath)
+	hookPath, err := filepath.Abs("../../packaging/upgrade-hook.sh")
 	d.requireSuccess(err, os.Symlink(hookPath, filepath.Join(directory, "upgrade-hook.sh")))
 	if role == "relay" {
 		c.kind, _, _ = strings.Cut(name, "-")

@@ -66,9 +66,6 @@ func (d *deployment) waitForBaseSettings() {
 // findOtherResult describes a recipient at which push is not in expectedState, or returns "".
 func (d *deployment) findOtherResult(push api.Push, expectedState api.PushState) string {
 	for _, result := range push.Results {
-		if expectedState == api.PushApplied && result.State == api.PushReceived && hasRelease(d.getMember(result.Node).Version, previousRelease) {
-			continue // That release reports only failures.
-		}
 		if result.State != expectedState {
 			return fmt.Sprintf("push %d has the result %+v, expected %s", push.Sequence, result, expectedState)
 		}
@@ -88,9 +85,6 @@ func (d *deployment) waitForReadBack() {
 			d.requireSuccess(err)
 			if c.role == "relay" && settings.Quota != quotasByKind[c.kind] {
 				return fmt.Sprintf("%s has the quota %d, expected %d", c.Name, settings.Quota, quotasByKind[c.kind])
-			}
-			if hasRelease(version, previousRelease) { // It reports no settings.
-				continue
 			}
 			expected, err := config.FormatChanges(settings)
 			d.requireSuccess(err)

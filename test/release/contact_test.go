@@ -11,7 +11,7 @@ import (
 )
 
 func getRecordingPath(sender, receiver *clitest.Node) string {
-	return fmt.Sprintf("%s/%s-to-%s.jsonl", dataDirectory, sender.Name, receiver.Name)
+	return fmt.Sprintf("testdata/0.4.0/%s-to-%s.jsonl", sender.Name, receiver.Name)
 }
 
 // replayContact sends the recorded frames of sender, which is not running, to receiver. It requires

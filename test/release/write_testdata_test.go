@@ -47,14 +47,18 @@ func startNewNode(t *testing.T, node *clitest.Node, role, settings string) {
 	node.Start()
 }
 
-// TestWriteTestdata stops a fleet in mid-flight, archives it, and records contacts that start from that state.
+// TestWriteTestdata stops a fleet in mid-flight, and archives it.
 func TestWriteTestdata(t *testing.T) {
 	requireReleasedBinary(t)
 	f := enrollFleet(t)
 	f.runUntilMidFlight()
 	archiveDirectory(t, f.directory, storesArchive)
+}
 
-	f = extractFleet(t)
+// TestWriteRecordings records contacts that start from the state of that archive.
+func TestWriteRecordings(t *testing.T) {
+	requireReleasedBinary(t)
+	f := extractFleet(t)
 	f.startBase()
 	saveRecording(t, f.truck.Start(), f.base)
 	f = extractFleet(t)

@@ -36,7 +36,8 @@ def has_other_version() -> bool:
     return station.get_status().get("version", installed_version) != installed_version
 
 
-base, truck = Node("base", "base"), Node("truck", "relay")
+base, truck = Node("base", "base"), Node("truck", "relay", is_started=False)
+truck.start_daemon(os.environ["COURIER_0_4_0"])
 station = Node("station", "station", f"inbox_hook = {json.dumps(HOOK)}\n", is_started=False)
 station.start_daemon(OLD_BINARY)
 make_round_trip()

@@ -12,14 +12,16 @@ import os
 import shutil
 
 from push_harness import COURIER_0_3_0, install_upgrade_hook, require_applied, write_upgrade
-from upgrade_harness import COURIER, IS_CONTROL, Node, read_file, report_verdict, require_condition, run_courier, write_file
+from upgrade_harness import COURIER, COURIER_0_4_0, IS_CONTROL, Node, read_file, report_verdict, require_condition, run_courier, write_file
 
 base = Node("base", "base").start_daemon()
 station = Node("ridge", "station", config=install_upgrade_hook(), binary=COURIER_0_3_0).start_daemon()
-require_applied(base, base.push_files("ridge", write_upgrade(COURIER))[0], station)
+drone = Node("drone", "relay", binary=COURIER_0_4_0).start_daemon()
+require_applied(base, base.push_files("ridge", write_upgrade(COURIER))[0], station, drone)
+drone.restart_daemon(COURIER)
 command = str(next(station.directory.glob("bin/*/courier"))) if IS_CONTROL else COURIER_0_3_0
 
-drone, *trucks = (Node(name, "relay").start_daemon() for name in ("drone", "truck-1", "truck-2", "truck-3"))
+trucks = [Node(name, "relay").start_daemon() for name in ("truck-1", "truck-2", "truck-3")]
 for truck in trucks:
     truck.visit_nodes(base, station, base)
 expected = os.urandom(100_000)
