@@ -1,8 +1,10 @@
 package custody
 
 import (
+	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"courier/internal/fleet"
@@ -46,8 +48,32 @@ func (h *Health) SupportsBundles() bool {
 	return h != nil && strings.HasSuffix(h.SoftwareVersion, bundleSuffix)
 }
 
-// GetVersion returns SoftwareVersion without the mark of [Health.MarkBundleSupport].
-func (h *Health) GetVersion() string { return strings.TrimSuffix(h.SoftwareVersion, bundleSuffix) }
+// decodingRatePrefix precedes a number of MB/s in SoftwareVersion, for the same reason. bundleSuffix follows it.
+const decodingRatePrefix = "+jpeg"
+
+// MarkDecodingRate sets [Health.GetDecodingRate], rounded to a power of two of MB/s so that it rarely changes. It must
+// precede [Health.MarkBundleSupport].
+func (h *Health) MarkDecodingRate(bytesPerSecond float64) {
+	if bytesPerSecond > 0 {
+		h.SoftwareVersion += decodingRatePrefix + strconv.Itoa(1<<int(min(max(math.Round(math.Log2(bytesPerSecond/1e6)), 0), 20)))
+	}
+}
+
+// GetDecodingRate returns the bytes of fully recoded JPEG files that a base decodes in a second, or 0 if that is unknown. h may be nil.
+func (h *Health) GetDecodingRate() float64 {
+	if h == nil {
+		return 0
+	}
+	_, number, _ := strings.Cut(strings.TrimSuffix(h.SoftwareVersion, bundleSuffix), decodingRatePrefix)
+	megabytes, _ := strconv.ParseUint(number, 10, 32) // 0 if there is none
+	return float64(megabytes) * 1e6
+}
+
+// GetVersion returns SoftwareVersion without its marks.
+func (h *Health) GetVersion() string {
+	version, _, _ := strings.Cut(strings.TrimSuffix(h.SoftwareVersion, bundleSuffix), decodingRatePrefix)
+	return version
+}
 
 // HasWarning reports whether h has the warning code. h may be nil.
 func (h *Health) HasWarning(code string) bool {

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 
@@ -30,10 +31,15 @@ func (m *Monitor) PublishHealth() {
 	if isStation {
 		health.Backlog = encodeBacklog(status.Backlog)
 	}
+	var decodingRate float64
+	if decoder, isDecoder := m.Files.(interface{ GetDecodingRate() float64 }); isDecoder {
+		decodingRate = decoder.GetDecodingRate()
+	}
 	isOnTrial := m.IsOnTrial != nil && m.IsOnTrial()
 	m.Node.WithState(func(s *node.State) {
 		// The binary before a trial receives bundles if it has said so. A station that hears otherwise unbundles its whole backlog.
 		if m.Node.Identity.Role == fleet.RoleBase && (!isOnTrial || s.Ledger.GetHealth(m.Node.Identity.ID).SupportsBundles()) {
+			health.MarkDecodingRate(cmp.Or(decodingRate, s.Ledger.GetHealth(m.Node.Identity.ID).GetDecodingRate()))
 			health.MarkBundleSupport()
 		}
 		if !reflect.DeepEqual(health, s.Ledger.GetHealth(m.Node.Identity.ID)) {

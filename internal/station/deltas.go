@@ -93,11 +93,14 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 		var support recodingSupport
 		s.Node.WithState(func(state *node.State) { support = getRecodingSupport(state) })
 		review := s.store.ReviewDeltas(ctx, news)
-		if support == recodingUnsupported {
-			reissue := s.store.ReissueRecoded(ctx, news)
-			review.Expired = append(review.Expired, reissue.Expired...)
-			review.HasWorkLeft = review.HasWorkLeft || reissue.HasWorkLeft
+		var reissue store.Review
+		switch support {
+		case recodingUnsupported:
+			reissue = s.store.ReissueRecoded(ctx, news)
+		case recodingFullOnly:
+			reissue = s.store.ReissueLight(ctx, news)
 		}
+		review.Expired, review.HasWorkLeft = append(review.Expired, reissue.Expired...), review.HasWorkLeft || reissue.HasWorkLeft
 		expired = slices.Concat(review.Expired, s.store.ListExpirableBundles(news), s.selectOrphanedParts(reported), s.listIncompleteParts())
 		s.review.revisions, s.review.hasWorkLeft = current, review.HasWorkLeft
 	}

@@ -1,8 +1,11 @@
 package station
 
 import (
+	"cmp"
 	"fmt"
 
+	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/node"
 	"courier/internal/station/store"
 )
@@ -13,6 +16,7 @@ type recodingSupport int
 const (
 	recodingUnknown recodingSupport = iota
 	recodingUnsupported
+	recodingFullOnly // without the light model
 	recodingSupported
 )
 
@@ -29,15 +33,54 @@ func getRecodingSupport(state *node.State) recodingSupport {
 		return recodingUnknown
 	case major == 0 && minor < 3:
 		return recodingUnsupported
+	case !health.SupportsBundles(): // Bundles and the light model are of the same release.
+		return recodingFullOnly
 	}
 	return recodingSupported
 }
 
 func (s *Service) getRecodingConditions() (conditions store.RecodingConditions) {
+	isOnTrial := s.IsOnTrial != nil && s.IsOnTrial()
 	s.Node.WithState(func(state *node.State) {
 		support := getRecodingSupport(state)
-		conditions.IsBaseCapable, conditions.IsBaseOutdated = support == recodingSupported, support == recodingUnsupported
-		conditions.IsConnected = state.Scheduler.HasContacts()
+		conditions.IsBaseCapable, conditions.IsBaseOutdated = support >= recodingFullOnly, support == recodingUnsupported
+		conditions.MayUseLightModel = support == recodingSupported && !isOnTrial
+		var baseVisits []custody.Visit
+		if base := state.Ledger.GetProfile(state.Scheduler.BaseID()); base != nil {
+			baseVisits = base.Visits
+		}
+		conditions.BaseIntakeRate = measureMeanRate(baseVisits)
+		conditions.BaseDecodingRate = state.Ledger.GetHealth(state.Scheduler.BaseID()).GetDecodingRate()
+		if conditions.IsConnected = state.Scheduler.HasContacts(); conditions.IsConnected {
+			firstRate, lastRate := measureLinkRate(state.Scheduler.Visits()), measureLinkRate(baseVisits)
+			conditions.SlowestRate = min(cmp.Or(firstRate, lastRate), cmp.Or(lastRate, firstRate))
+		}
 	})
 	return conditions
+}
+
+// measureLinkRate returns the bytes per second of the visits that ended during a transfer, or 0. The link was idle in the others.
+func measureLinkRate(visits []custody.Visit) float64 {
+	var linkBytes, seconds float64
+	for _, visit := range visits {
+		if visit.IsCut {
+			linkBytes, seconds = linkBytes+float64(visit.LinkBytes), seconds+float64(visit.DurationSeconds)
+		}
+	}
+	if seconds == 0 {
+		return 0
+	}
+	return linkBytes / seconds
+}
+
+// measureMeanRate returns the bytes per second of visits, including the time between them. A single visit says little about
+// that time, so it counts as at least minMeanRateSeconds.
+func measureMeanRate(visits []custody.Visit) float64 {
+	const minMeanRateSeconds = 600
+	var linkBytes float64
+	var seconds fleet.Time = minMeanRateSeconds
+	for _, visit := range visits {
+		linkBytes, seconds = linkBytes+float64(visit.LinkBytes), max(seconds, visit.End()-visits[0].Start)
+	}
+	return linkBytes / float64(seconds)
 }

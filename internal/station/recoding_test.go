@@ -8,9 +8,13 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/config"
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/compression/jpeg/jpegtest"
+	"courier/internal/node"
 	"courier/internal/role/roletest"
+	"courier/internal/station"
+	"courier/internal/station/store"
 )
 
 // takePhoto has the station accept a new JPEG file, and reports whether it has recoded that.
@@ -151,4 +155,30 @@ func TestBackupFromBeforeAnImprovementDeliversOnce(t *testing.T) {
 	r.deliverAll()
 	r.expectFinished("a.jpg")
 	r.expectDeliveredRows(1)
+}
+
+func TestStationLearnsTheRatesOfItsBase(t *testing.T) {
+	r := newRoute(t)
+	health := &custody.Health{SoftwareVersion: "0.5.0"}
+	health.MarkDecodingRate(30e6)
+	r.base.GetCore().Node.WithState(func(state *node.State) { state.Ledger.Publish(health) })
+	r.relays[0].Visit(r.base) // The base has decoded nothing in this run, so its next report keeps the rate.
+	r.relays[0].Connect(r.station)
+	var records []*custody.Record
+	r.base.GetCore().Node.WithState(func(state *node.State) {
+		profile := *state.Ledger.GetProfile(state.Scheduler.BaseID())
+		profile.Visits = []custody.Visit{
+			{Peer: 1, PeerRole: fleet.RoleRelay, Start: 1000, DurationSeconds: 100, LinkBytes: 200e6, IsCut: true},
+			{Peer: 1, PeerRole: fleet.RoleRelay, Start: 1900, DurationSeconds: 100, LinkBytes: 100e6},
+		}
+		state.Ledger.Watch(func(_, added *custody.Record) { records = append(records, added) })
+		state.Ledger.Publish(&profile)
+		r.station.GetCore().Node.WithState(func(state *node.State) { state.Ledger.Merge(records[0]) })
+	})
+	expected := store.RecodingConditions{
+		IsBaseCapable: true, MayUseLightModel: true, BaseIntakeRate: 300e3, BaseDecodingRate: 32e6, IsConnected: true, SlowestRate: 2e6,
+	}
+	if conditions := r.station.Service.(*station.Service).GetRecodingConditions(); conditions != expected {
+		t.Errorf("conditions = %+v, expected %+v", conditions, expected)
+	}
 }

@@ -173,3 +173,6 @@ func (e *expansion) Write(data []byte) (int, error) {
 	e.reservedBytes = remainingBytes
 	return byteCount, err
 }
+
+// GetDecodingRate is [compression.Codec.GetDecodingRate].
+func (s *Store) GetDecodingRate() float64 { return s.codec.GetDecodingRate() }

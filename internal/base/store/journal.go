@@ -36,7 +36,7 @@ var signerRecordPrefix = append(manifest.AppendFileID([]byte{recordBlocks}, mani
 // reason, and pull the file's pieces again.
 var extendedFilePrefix = append(manifest.AppendFileID([]byte{recordBlocks}, manifest.FileID{}), 1, 0, 0)
 
-// bundlePrefix is extendedFilePrefix for a bundle, whose secret release 0.4.0 rejects.
+// bundlePrefix is extendedFilePrefix for a secret that release 0.4.0 rejects, such as that of a bundle.
 var bundlePrefix = append(manifest.AppendFileID([]byte{recordBlocks}, manifest.FileID{}), 2, 0, 0)
 
 // hasOnlyBasicFields reports whether release 0.2.0 can decode secret.
@@ -58,7 +58,7 @@ func createJournalIfMissing(fileSystem vfs.FS, layout tree.Layout) error {
 
 func appendFileRecord(appendRecord recordlog.AppendFunc, file *stagedFile) error {
 	prefix := []byte{recordFile}
-	if file.secret.IsBundle() {
+	if file.secret.IsBundle() || file.secret.Encoding.HasLightModel {
 		prefix = bytes.Clone(bundlePrefix)
 	} else if !hasOnlyBasicFields(file.secret) {
 		prefix = bytes.Clone(extendedFilePrefix)

@@ -18,11 +18,12 @@ import (
 
 // The first byte of a compressed chunk.
 const (
-	methodSection = 1 // one section
-	methodArray   = 2 // the parts of an array of numbers
-	methodSteim   = 3 // the parts of miniSEED records
-	methodHuffman = 4 // one section, in Huffman blocks
-	methodJPEG    = 5 // the parts of JPEG scans, and a body for the other bytes
+	methodSection   = 1 // one section
+	methodArray     = 2 // the parts of an array of numbers
+	methodSteim     = 3 // the parts of miniSEED records
+	methodHuffman   = 4 // one section, in Huffman blocks
+	methodJPEG      = 5 // the parts of JPEG scans, and a body for the other bytes
+	methodLightJPEG = 6 // the same, with the light model
 )
 
 const (
@@ -56,6 +57,7 @@ type chunkCoder struct {
 	sample, section, body, content []byte
 
 	recoder                     *jpeg.Recoder
+	isLight                     bool // selects the model of the next encoding
 	layout, literalBody, joined []byte
 }
 
@@ -281,8 +283,8 @@ func (c *chunkCoder) decodeChunk(body []byte, contentBytes int) (content []byte,
 		if err = c.readParts(d); err == nil {
 			content, err = c.content, c.parts.joinSteim(c.content)
 		}
-	case methodJPEG:
-		content, err = c.readRecoded(d, contentBytes)
+	case methodJPEG, methodLightJPEG:
+		content, err = c.readRecoded(d, contentBytes, method == methodLightJPEG)
 	default:
 		err = fmt.Errorf("unknown method %d", method)
 	}

@@ -161,12 +161,12 @@ func TestEverySteimPackingSurvives(t *testing.T) {
 }
 
 // loadPinnedBody returns the SHA-256 of a content, its u32 size and its body. Only -pin uses content.
-func loadPinnedBody(t *testing.T, name string, content []byte) []byte {
+func loadPinnedBody(t *testing.T, coder *chunkCoder, name string, content []byte) []byte {
 	path := filepath.Join("testdata", name+".chunk")
 	pinned, err := os.ReadFile(path)
 	if err != nil && *pinFlag {
 		digest := sha256.Sum256(content)
-		pinned = append(binary.BigEndian.AppendUint32(digest[:], uint32(len(content))), newTestCoder(t).encodeChunk(nil, content, findScans(content)...)...)
+		pinned = append(binary.BigEndian.AppendUint32(digest[:], uint32(len(content))), coder.encodeChunk(nil, content, findScans(content)...)...)
 		err = os.WriteFile(path, pinned, 0o644)
 	}
 	if err != nil {
@@ -179,7 +179,7 @@ func loadPinnedBody(t *testing.T, name string, content []byte) []byte {
 func TestPinnedBodiesStillDecode(t *testing.T) {
 	coder := newTestCoder(t)
 	for name, e := range generateExamples(9000) {
-		pinned := loadPinnedBody(t, name, e.content)
+		pinned := loadPinnedBody(t, coder, name, e.content)
 		content, err := coder.decodeChunk(pinned[sha256.Size+4:], int(binary.BigEndian.Uint32(pinned[sha256.Size:])))
 		if err != nil || sha256.Sum256(content) != [sha256.Size]byte(pinned) {
 			t.Errorf("%s does not decode to its hash; error %v", name, err)

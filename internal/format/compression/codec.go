@@ -17,12 +17,13 @@ const (
 // Codec bounds the cores and the memory of concurrent encodings and decodings. It is safe for concurrent use.
 type Codec struct {
 	*coderPool
-	isBackground bool
+	isBackground, isLight bool
 }
 
 type coderPool struct {
 	coderSlots concurrency.Semaphore
 	chunkSlots concurrency.Semaphore // a chunk takes 1 or 2 MiB
+	meter      decodingMeter
 
 	mutex         sync.Mutex
 	idleCoders    []*chunkCoder
@@ -39,7 +40,12 @@ func NewCodec() *Codec {
 func (codec *Codec) CountCoders() int { return cap(codec.coderSlots) }
 
 // WithLowPriority returns a codec that shares the coders of this one, and leaves the cores to all other work.
-func (codec *Codec) WithLowPriority() *Codec { return &Codec{codec.coderPool, true} }
+func (codec *Codec) WithLowPriority() *Codec { return &Codec{codec.coderPool, true, codec.isLight} }
+
+// WithLightModel returns a codec that shares the coders of this one, and recodes JPEG scans with the light model if isLight.
+func (codec *Codec) WithLightModel(isLight bool) *Codec {
+	return &Codec{codec.coderPool, codec.isBackground, isLight}
+}
 
 // Maintain frees the memory of an idle codec. Call it about once a second.
 func (codec *Codec) Maintain() {
@@ -61,7 +67,7 @@ func (codec *Codec) useCoder(operation func(*chunkCoder) error) (err error) {
 			return err
 		}
 	}
-	if codec.isBackground {
+	if coder.isLight = codec.isLight; codec.isBackground {
 		concurrency.RunAtLowPriority(func() { err = operation(coder) })
 	} else {
 		err = operation(coder)

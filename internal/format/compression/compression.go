@@ -5,7 +5,7 @@
 //	section  zstd, after a byte shuffle and delta filter if that helps      section.go, filter.go
 //	array    integers or floats, by linear prediction                       array.go, package series
 //	steim    the Steim frames of miniSEED records, by the same prediction   steim.go, miniseed.go
-//	jpeg     the scans of JPEG images, by a model of their coefficients     recode.go, package jpeg
+//	jpeg     the scans of JPEG images, by one of two models                 recode.go, package jpeg
 //	stored   the bytes as they are
 //
 // The choice rests on the bytes alone, never on a file's name. If every chunk is stored, the payload is
@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"courier/internal/format/compression/jpeg"
 	"courier/internal/format/manifest"
@@ -52,7 +53,7 @@ type Result struct {
 // Encode reads exactly contentBytes from content, writes them to digest, and writes their encoding to
 // payload. It decodes every compressed chunk and compares the result before it writes that chunk. Equal
 // content has an equal payload, for one build on one kind of processor, if policy allows the first
-// [manifest.Encoding.RecodedChunkCount] chunks and no others.
+// [manifest.Encoding.RecodedChunkCount] chunks and no others, and the model is the same.
 func (codec *Codec) Encode(ctx context.Context, payload, digest io.Writer, content io.Reader, contentBytes int64, policy RecodingPolicy) (Result, error) {
 	e := encoder{payload: payload}
 	reader := chunkReader{content: content, policy: policy}
@@ -63,6 +64,7 @@ func (codec *Codec) Encode(ctx context.Context, payload, digest io.Writer, conte
 	}
 	err = e.writePayload(e.table)
 	e.result.Encoding = manifest.Encoding{ContentBytes: contentBytes, TableBytes: uint32(len(e.table)), Checksum: e.checksum, RecodedChunkCount: e.recodedCount}
+	e.result.Encoding.HasLightModel = codec.isLight && e.recodedCount > 0
 	return e.result, err
 }
 
@@ -201,7 +203,9 @@ func (codec *Codec) decodeBody(c *chunk) error {
 		return nil
 	}
 	return codec.useCoder(func(coder *chunkCoder) error {
+		start := time.Now()
 		content, err := coder.decodeChunk(c.body, c.contentBytes)
+		codec.meter.addChunk(c.body, c.contentBytes, time.Since(start))
 		if err != nil {
 			return fmt.Errorf("%w: chunk %d: %w", ErrMalformed, c.index, err)
 		}

@@ -14,10 +14,13 @@ type RecodingPolicy func(chunkIndex int64) bool
 
 // recodeChunk is encodeChunk for content that has scans.
 func (c *chunkCoder) recodeChunk(scratch, content []byte, scans []jpeg.Scan) []byte {
-	parts := c.getRecoder().SplitChunk(content, scans)
+	parts := c.getRecoder().SplitChunk(content, scans, c.isLight)
 	b := c.appendSection(append(scratch[:0], methodJPEG), parts.Layout, noFilter, c.fast)
-	b = wire.AppendBytes(b, parts.Symbols)
-	b = wire.AppendBytes(b, parts.RawBits)
+	b = wire.AppendBytes(wire.AppendBytes(b, parts.Symbols), parts.RawBits)
+	if parts.IsLight {
+		b[0] = methodLightJPEG
+		b = wire.AppendBytes(wire.AppendBytes(b, parts.Streams), parts.Values)
+	}
 	b = wire.AppendUvarint(b, len(parts.Literals))
 	if !isWorthCompressing(len(content), len(b)+len(parts.Literals)) {
 		return c.encodeChunk(b, content)
@@ -30,9 +33,12 @@ func (c *chunkCoder) recodeChunk(scratch, content []byte, scans []jpeg.Scan) []b
 }
 
 // readRecoded reverses recodeChunk, after the method.
-func (c *chunkCoder) readRecoded(d *wire.Decoder, contentBytes int) (content []byte, err error) {
+func (c *chunkCoder) readRecoded(d *wire.Decoder, contentBytes int, isLight bool) (content []byte, err error) {
 	c.layout = c.readSection(d, c.layout)
-	parts := jpeg.Parts{Layout: c.layout, Symbols: d.ReadBytes(), RawBits: d.ReadBytes()}
+	parts := jpeg.Parts{Layout: c.layout, Symbols: d.ReadBytes(), RawBits: d.ReadBytes(), IsLight: isLight}
+	if isLight {
+		parts.Streams, parts.Values = d.ReadBytes(), d.ReadBytes()
+	}
 	literalBytes := int(d.ReadBounded(uint64(contentBytes)))
 	parts.Literals = d.ReadRest()
 	if err := d.Finish(); err != nil {
@@ -50,7 +56,9 @@ func (c *chunkCoder) readRecoded(d *wire.Decoder, contentBytes int) (content []b
 	return c.joined, err
 }
 
-func isRecoded(body []byte) bool { return len(body) > 0 && body[0] == methodJPEG }
+func isRecoded(body []byte) bool {
+	return len(body) > 0 && (body[0] == methodJPEG || body[0] == methodLightJPEG)
+}
 
 // getRecoder allocates the recoder's tables only for a node that sees JPEG files.
 func (c *chunkCoder) getRecoder() *jpeg.Recoder {

@@ -60,6 +60,8 @@ type Encoding struct {
 	Checksum uint32
 	// RecodedChunkCount is the number of chunks up to the last one with recoded JPEG scans.
 	RecodedChunkCount int64
+	// HasLightModel reports that those scans have the light model, which release 0.4.0 does not decode.
+	HasLightModel bool
 }
 
 // IsZero reports whether the payload is the content itself.
@@ -145,6 +147,11 @@ var secretExtensions = []secretExtension{
 		isPresent: func(s *Secret) bool { return s.DataSet != "" },
 		appendTo:  func(b []byte, s *Secret) []byte { return wire.AppendBytes(b, s.DataSet) },
 		readFrom:  func(d *wire.Decoder, s *Secret) { s.DataSet = d.ReadString() },
+	},
+	{
+		isPresent: func(s *Secret) bool { return s.Encoding.HasLightModel },
+		appendTo:  func(b []byte, _ *Secret) []byte { return b },
+		readFrom:  func(_ *wire.Decoder, s *Secret) { s.Encoding.HasLightModel = true },
 	},
 }
 

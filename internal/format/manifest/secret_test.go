@@ -21,7 +21,7 @@ var extendedSecret = Secret{
 	ResendOf:     FileID{Station: math.MaxUint32, Epoch: 1<<40 - 1, Sequence: math.MaxUint32},
 	Replaces:     FileID{Station: math.MaxUint32, Epoch: 1<<40 - 1, Sequence: math.MaxUint32},
 	Again:        true,
-	Encoding:     Encoding{ContentBytes: 1 << 56, TableBytes: math.MaxInt32, Checksum: 7, RecodedChunkCount: 1 << 36},
+	Encoding:     Encoding{ContentBytes: 1 << 56, TableBytes: math.MaxInt32, Checksum: 7, RecodedChunkCount: 1 << 36, HasLightModel: true},
 	IsUnfinished: true,
 	HasSuccessor: true,
 	Delta:        &Delta{Kind: DeltaVersion, IsChained: true, Basis: FileID{Sequence: math.MaxUint32}, KnownBytes: 1 << 56, PartBytes: 1 << 56, Patches: encodeLongestPatches()},

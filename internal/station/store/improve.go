@@ -24,7 +24,7 @@ var errNoImprovement = errors.New("compression saves too little")
 func (s *Station) openImprovements() *effort.Backlog {
 	return effort.OpenBacklog(effort.Options{
 		FS: s.options.FS, Path: s.getPath(improvementFileName), Logger: s.options.Logger, CoderCount: s.codec.CountCoders(),
-		Improve: s.improvePayload, MayRecode: s.mayRecode, GetReadTime: s.producer.GetReadTime,
+		Improve: s.improvePayload, GetModels: s.getModels, GetReadTime: s.producer.GetReadTime,
 	})
 }
 
@@ -87,7 +87,7 @@ func (s *Station) findImprovable(id manifest.FileID) *source {
 }
 
 // improvePayload is [effort.Options.Improve].
-func (s *Station) improvePayload(ctx context.Context, entry effort.Entry) (remaining []effort.Entry, _ error) {
+func (s *Station) improvePayload(ctx context.Context, entry effort.Entry, isLight bool) ([]effort.Entry, error) {
 	old := s.findImprovable(entry.ID)
 	isUnoffered := entry.ID.Epoch == s.epoch || s.options.IsUnoffered != nil && s.options.IsUnoffered(entry.ID)
 	if old == nil || !isUnoffered || s.isBaseOutdated() {
@@ -103,7 +103,7 @@ func (s *Station) improvePayload(ctx context.Context, entry effort.Entry) (remai
 	s.improvedPaths.Store(old.secret.Path, cancel)
 	defer s.improvedPaths.Delete(old.secret.Path)
 
-	a := &acceptance{isImprovement: true, sparesCopies: true}
+	a := &acceptance{isImprovement: true, isLight: isLight, sparesCopies: true}
 	switch src, err := s.storeImprovement(ctx, a, entry.ID); {
 	case err == nil:
 		s.removeImproved(entry.ID)
@@ -115,11 +115,15 @@ func (s *Station) improvePayload(ctx context.Context, entry effort.Entry) (remai
 		s.setImproved(entry.ID, false)
 		return nil, err
 	}
-	if a.encoded.HasUnrecodedScans {
-		entry.Method = effort.Recoding
-		remaining = append(remaining, entry)
+	switch {
+	case a.encoded.HasUnrecodedScans:
+		entry.Method = max(entry.Method, effort.Recoding)
+	case a.encoded.Encoding.HasLightModel:
+		entry.Method = effort.Refining
+	default:
+		return nil, nil
 	}
-	return remaining, nil
+	return []effort.Entry{entry}, nil
 }
 
 // storeImprovement commits the replacement only after each chunk has been decoded again, and the content has its hash.

@@ -146,6 +146,57 @@ func TestPhotoIsRecodedOnceTheBaseIsKnown(t *testing.T) {
 	})
 }
 
+// acceptLightPhoto returns a photo whose payload has the light model, because the base is too slow for the full one.
+func acceptLightPhoto(t *testing.T) (f *fixture, conditions *RecodingConditions, id manifest.FileID, photo []byte) {
+	photo = jpegtest.GeneratePhoto(rand.New(rand.NewPCG(3, 4)), 1280, 960)
+	conditions = &RecodingConditions{IsBaseCapable: true, MayUseLightModel: true, BaseIntakeRate: 1e6, BaseDecodingRate: 1e6}
+	f = newRecodingFixture(t, conditions)
+	id = f.acceptContent("a", photo).ID
+	f.startImprovements()()
+	if encoding := f.getPayloadEncoding(id); !encoding.HasLightModel {
+		t.Fatalf("the encoding is %+v, expected the light model", encoding)
+	}
+	return f, conditions, id, photo
+}
+
+func (f *fixture) getPayloadEncoding(id manifest.FileID) manifest.Encoding {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.findSource(id).secret.Encoding
+}
+
+func TestLightPhotoIsRefinedOnceTheBaseKeepsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, conditions, id, photo := acceptLightPhoto(t)
+		conditions.BaseIntakeRate = 0
+		f.startImprovements()()
+		if encoding := f.getPayloadEncoding(id); encoding.HasLightModel || encoding.RecodedChunkCount == 0 {
+			t.Errorf("the encoding is %+v, expected the full model", encoding)
+		}
+		f.requirePayload(id, photo)
+	})
+}
+
+func TestLightPhotoIsReissuedForADowngradedBase(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, conditions, id, photo := acceptLightPhoto(t)
+		light := f.requirePayload(id, photo).ID
+		conditions.MayUseLightModel = false
+		selectNone := func(manifest.FileID) bool { return false }
+		review := f.ReissueLight(t.Context(), News{IsDelivered: selectNone, IsGivenUp: selectNone, IsSpreading: func(manifest.Header) bool { return false }})
+		copyCount := 0
+		for _, src := range f.sources.All {
+			if src.secret.ResendOf == id && !src.secret.Encoding.HasLightModel {
+				requireNoError(t, checkRebuild(f.Station, src.ID, 1, photo))
+				copyCount++
+			}
+		}
+		if copyCount != 1 || !slices.Equal(review.Expired, []manifest.FileID{light}) {
+			t.Errorf("%d copies, and %v are expired; expected one copy and the expiry of %s", copyCount, review.Expired, light)
+		}
+	})
+}
+
 func TestStationCompressesBeforeItRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newBurstFixture(t, &RecodingConditions{})
@@ -229,7 +280,7 @@ func TestImprovementKeepsTheFileUnderEveryFault(t *testing.T) {
 						return err
 					}
 					id = result.ID
-					if _, err = s.improvePayload(context.Background(), effort.Entry{ID: id}); err == nil && s.GetPayload(id).ID == id {
+					if _, err = s.improvePayload(context.Background(), effort.Entry{ID: id}, false); err == nil && s.GetPayload(id).ID == id {
 						t.Error("the payload was not improved")
 					}
 					return errors.Join(err, s.Maintain(context.Background(), false), checkStation(s))

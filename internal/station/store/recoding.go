@@ -20,9 +20,18 @@ type RecodingConditions struct {
 	IsBaseCapable bool
 	// IsBaseOutdated reports that the base is known to decode neither them nor chained deltas.
 	IsBaseOutdated bool
+	// MayUseLightModel reports that neither the base nor this station runs release 0.4.0, or may return to it after a trial.
+	MayUseLightModel bool
+	// BaseIntakeRate and BaseDecodingRate are the arguments of [effort.Models.LimitToBase].
+	BaseIntakeRate, BaseDecodingRate float64
 	// IsConnected and SlowestRate are those of [effort.Links].
 	IsConnected bool
 	SlowestRate float64
+}
+
+func (c RecodingConditions) getModels() effort.Models {
+	models := effort.Models{AllowsFull: c.IsBaseCapable, AllowsLight: c.MayUseLightModel, IsConnected: c.IsConnected}
+	return models.LimitToBase(c.BaseIntakeRate, c.BaseDecodingRate)
 }
 
 // compressInput writes the payload of the input to payload and its content to digest. It sets a.encoded and a.improvement.
@@ -34,9 +43,13 @@ func (s *Station) compressInput(a *acceptance, payload, digest io.Writer) (err e
 		a.encoded, err = codec.Store(a.ctx, payload, digest, a, sizeBytes)
 		return err
 	case a.lost != nil:
+		codec = codec.WithLightModel(a.lost.secret.Encoding.HasLightModel)
 		policy = func(chunkIndex int64) bool { return chunkIndex < a.lost.secret.Encoding.RecodedChunkCount }
 	case a.isImprovement:
-		codec, policy = codec.WithLowPriority(), func(int64) bool { return s.mayRecode() }
+		codec, policy = codec.WithLowPriority().WithLightModel(a.isLight), func(int64) bool {
+			models := s.getModels()
+			return a.isLight && models.AllowsLight || !a.isLight && models.AllowsFull
+		}
 	case s.options.GetRecodingConditions == nil || a.isReissue || a.prefixID != manifest.FileID{}: // A prefix never crosses a link.
 	default:
 		return s.compressWithinBudget(a, payload, digest)
@@ -58,7 +71,7 @@ func (s *Station) compressWithinBudget(a *acceptance, payload, digest io.Writer)
 		a.encoded, err = s.codec.Store(a.ctx, payload, digest, a, sizeBytes)
 	}
 	switch mayShrink := !isAllowed && a.encoded.CompressibleBytes > sizeBytes/minImprovementDivisor; {
-	case mayDefer && a.encoded.HasUnrecodedScans && (!mayShrink || s.mayRecode()):
+	case mayDefer && a.encoded.HasUnrecodedScans && (!mayShrink || s.getModels().Allows(effort.Recoding)):
 		a.improvement = &effort.Entry{Method: effort.Recoding, ContentBytes: sizeBytes}
 	case mayShrink:
 		a.improvement = &effort.Entry{Method: effort.Fast, ContentBytes: sizeBytes}
@@ -76,7 +89,7 @@ func (s *Station) newRecodingPolicy(a *acceptance, mayDefer bool) compression.Re
 			return true
 		}
 		conditions := s.options.GetRecodingConditions()
-		if !conditions.IsBaseCapable || conditions.IsConnected && a.Priority == manifest.PriorityUrgent {
+		if !conditions.getModels().AllowsFull || conditions.IsConnected && a.Priority == manifest.PriorityUrgent {
 			return false
 		}
 		if allowedBytes = a.info.Size(); !mayDefer {
@@ -106,6 +119,9 @@ func (s *Station) describeLinks(conditions RecodingConditions) effort.Links {
 	return effort.Links{IsConnected: conditions.IsConnected, ContactAge: contactAge, SlowestRate: conditions.SlowestRate, DiskRate: s.writeMeter.GetRate()}
 }
 
-func (s *Station) mayRecode() bool {
-	return s.options.GetRecodingConditions != nil && s.options.GetRecodingConditions().IsBaseCapable
+func (s *Station) getModels() effort.Models {
+	if s.options.GetRecodingConditions == nil {
+		return effort.Models{}
+	}
+	return s.options.GetRecodingConditions().getModels()
 }

@@ -17,7 +17,17 @@ const maxReissueBytes = 64 << 20
 // ID. The result lists the originals whose copies no longer spread.
 // Calls must not overlap with each other or with [Station.ReviewDeltas].
 func (s *Station) ReissueRecoded(ctx context.Context, news News) Review {
-	recoded, _ := s.classifyRecoded(news)
+	return s.reissueSources(ctx, news, s.needsNewBase)
+}
+
+// ReissueLight is [Station.ReissueRecoded] for the files with the light model, and a base that has returned to release 0.4.0.
+func (s *Station) ReissueLight(ctx context.Context, news News) Review {
+	return s.reissueSources(ctx, news, func(src *source) bool { return src.secret.Encoding.HasLightModel })
+}
+
+// reissueSources calls needsNewBase with s.mutex.
+func (s *Station) reissueSources(ctx context.Context, news News, needsNewBase func(*source) bool) Review {
+	recoded, _ := s.classifyRecoded(news, needsNewBase)
 	var reissuedBytes int64
 	var redundant []manifest.FileID
 	for _, old := range s.selectReplaceable(recoded) {
@@ -36,7 +46,7 @@ func (s *Station) ReissueRecoded(ctx context.Context, news News) Review {
 			s.mutex.Unlock()
 		}
 	}
-	recoded, expired := s.classifyRecoded(news)
+	recoded, expired := s.classifyRecoded(news, needsNewBase)
 	return Review{Expired: append(expired, redundant...), HasWorkLeft: len(recoded) > 0}
 }
 
@@ -48,19 +58,19 @@ func (s *Station) hasDeliveredCopy(old *source, news News) bool {
 }
 
 // classifyRecoded returns the recoded versions that still need a copy, and the IDs to expire.
-func (s *Station) classifyRecoded(news News) (versions []*source, expired []manifest.FileID) {
+func (s *Station) classifyRecoded(news News, needsNewBase func(*source) bool) (versions []*source, expired []manifest.FileID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var recoded []*source
 	copies := map[manifest.FileID]*source{}
 	for _, src := range s.sources.All {
-		if src.isOffered() && !s.needsNewBase(src) {
+		if src.isOffered() && !needsNewBase(src) {
 			copies[src.secret.ResendOf] = src
 		}
 	}
 	for _, src := range s.sources.All {
 		reissued := copies[src.ID] // The successor that required it may have expired first.
-		if src.isOffered() && (s.needsNewBase(src) || reissued != nil && reissued.AcceptedAt == src.AcceptedAt) &&
+		if src.isOffered() && (needsNewBase(src) || reissued != nil && reissued.AcceptedAt == src.AcceptedAt) &&
 			!news.IsDelivered(src.getFileID()) && !news.IsGivenUp(src.getFileID()) && !src.isExpiryRequested {
 			recoded = append(recoded, src)
 		}

@@ -29,6 +29,9 @@ func (w Writer) WriteBits(buffer []byte, value uint64, bitCount uint) Writer {
 	return Writer{w.bitOffset + bitCount, pending}
 }
 
+// GetBitOffset returns the number of bits before the position.
+func (w Writer) GetBitOffset() uint { return w.bitOffset }
+
 // Len returns the number of bytes of the buffer that are in use. The last is padded with zeros.
 func (w Writer) Len() int { return int(w.bitOffset+7) / 8 }
 

@@ -186,4 +186,4 @@ func (t *huffmanTable) encodeValue(zeroCount int, value int32) (encoded uint32, 
 	return uint32(code.value)<<valueBits | uint32(value+value>>31)&(1<<valueBits-1), uint(code.bitCount) + valueBits
 }
 
-func abs(value int32) int32 { return max(value, -value) }
+func abs(value int32) int32 { return applySign(value, value>>31) }

@@ -4,9 +4,9 @@
 // own. A [Recoder] then works on one chunk, without any other. It turns each run of valid MCUs (minimum coded
 // units: the blocks of all components that cover one area) into coefficients, and range-codes those with a
 // model. All other bytes are literals, which the caller compresses. The lossless scans of raw files take the
-// same path, with a model of their own in mosaic.go.
+// same path, with a model of their own in mosaic.go. The light model in light_model.go is faster and saves less.
 //
-// The model is part of the format. It uses only integers of fixed width, so all processors agree on it.
+// The models are part of the format. They use only integers, so all processors agree on them.
 // docs/formats/compression.md describes the format, and journal/jpeg-recoding.md the alternatives.
 package jpeg
 
@@ -32,6 +32,9 @@ type Parts struct {
 	Literals []byte // the bytes outside the runs
 	Symbols  []byte // the output of the range coder
 	RawBits  []byte // signs and low bits, which no model predicts
+	// IsLight selects the light model, whose symbols and AC values are in Streams and Values.
+	IsLight         bool
+	Streams, Values []byte
 }
 
 // A Recoder holds the reusable memory for one chunk at a time. The zero value is ready.
@@ -43,9 +46,13 @@ type Recoder struct {
 	layout, literals []byte
 }
 
-// SplitChunk recodes the scans of chunk. The result is valid until the next call of SplitChunk.
-func (r *Recoder) SplitChunk(chunk []byte, scans []Scan) Parts {
+// SplitChunk recodes the scans of chunk, with the light or the full model. The result is valid until the next call of SplitChunk.
+func (r *Recoder) SplitChunk(chunk []byte, scans []Scan, isLight bool) Parts {
 	r.model.startEncoding()
+	if r.model.selectModel(isLight); isLight {
+		r.model.light.streams.startEncoding()
+		r.model.light.values.startEncoding(len(chunk))
+	}
 	r.layout, r.literals = r.layout[:0], r.literals[:0]
 	offset, runCount := 0, 0
 	for _, scan := range scans {
@@ -62,7 +69,11 @@ func (r *Recoder) SplitChunk(chunk []byte, scans []Scan) Parts {
 	}
 	r.literals = append(r.literals, chunk[offset:]...)
 	symbols, rawBits := r.model.finishEncoding()
-	return Parts{Layout: r.layout, Literals: r.literals, Symbols: symbols, RawBits: rawBits}
+	parts := Parts{Layout: r.layout, Literals: r.literals, Symbols: symbols, RawBits: rawBits, IsLight: isLight}
+	if isLight {
+		parts.Streams, parts.Values = r.model.light.streams.finishEncoding(), r.model.light.values.finishEncoding()
+	}
+	return parts
 }
 
 // appendEntry adds a run and the literals before it. Those usually end with the header, which is stored only once.
@@ -83,6 +94,12 @@ func (r *Recoder) appendEntry(literals []byte, h *header, mcuCount int) {
 // linear in contentBytes and the size of the layout. The caller checks the size and the hash of the result.
 func (r *Recoder) JoinChunk(scratch []byte, parts Parts, contentBytes int) ([]byte, error) {
 	r.model.startDecoding(parts.Symbols, parts.RawBits)
+	if r.model.selectModel(parts.IsLight); parts.IsLight {
+		r.model.light.values.startDecoding(parts.Values)
+		if err := r.model.light.streams.startDecoding(parts.Streams); err != nil {
+			return nil, fmt.Errorf("JPEG streams: %w", err)
+		}
+	}
 	w := &r.writer
 	w.content = scratch[:0]
 	layout, literals := wire.NewDecoder(parts.Layout), wire.NewDecoder(parts.Literals)
@@ -123,7 +140,7 @@ func (r *Recoder) encodeRun(scan []byte, h *header) (start, end, mcuCount int) {
 		if isRestart {
 			reader.readRestart()
 		}
-		if !reader.readMCU(blocks, h) || reader.countRemainingBits() < 0 {
+		if !r.readMCU(blocks, h) {
 			r.codePadding(reader.getPadding(bitOffset))
 			return start, reader.convertOffset((bitOffset+7)/8, intervalIndex), mcuCount
 		}
@@ -131,8 +148,25 @@ func (r *Recoder) encodeRun(scan []byte, h *header) (start, end, mcuCount int) {
 			r.codePadding(reader.getPadding(bitOffset))
 			intervalStart = mcuCount
 		}
-		r.model.codeMCU(blocks)
+		if r.model.isRunLight() {
+			r.model.codeLightMCU(nil)
+		} else {
+			r.model.codeMCU(blocks)
+		}
 	}
+}
+
+// readMCU reads the next MCU into blocks or into those of the light model, and reports whether the run continues with it.
+func (r *Recoder) readMCU(blocks []block, h *header) bool {
+	if !r.model.isRunLight() {
+		return r.reader.readMCU(blocks, h) && r.reader.countRemainingBits() >= 0
+	}
+	light := r.model.light
+	output, isValid := r.reader.readSymbolMCU(&light.blocks, h, &light.values)
+	if isValid = isValid && r.reader.countRemainingBits() >= 0 && !light.streams.isFull(); isValid {
+		light.values.output = output
+	}
+	return isValid
 }
 
 // decodeRun reverses encodeRun. It stops early once the chunk exceeds contentBytes.
@@ -149,8 +183,12 @@ func (r *Recoder) decodeRun(h *header, mcuCount, contentBytes int) {
 			w.writeRestart(r.codePadding(0, w.countPaddingBits()))
 			intervalStart = index
 		}
-		r.model.codeMCU(blocks)
-		w.writeMCU(blocks, h)
+		if r.model.isRunLight() {
+			r.model.codeLightMCU(w)
+		} else {
+			r.model.codeMCU(blocks)
+			w.writeMCU(blocks, h)
+		}
 	}
 	w.finishInterval(r.codePadding(0, w.countPaddingBits()))
 }

@@ -45,6 +45,8 @@ type componentModel struct {
 type model struct {
 	rangeCoder
 	mosaic     mosaicModel // replaces the fields after header in a lossless scan
+	light      *lightModel // nil until its first use
+	isLight    bool        // light replaces components and summaries, except in a lossless scan
 	header     *header
 	components [maxComponentCount]componentModel
 	// summaries is a ring buffer for one row and one MCU, in which the current MCU starts at ringIndex.
@@ -55,6 +57,15 @@ type model struct {
 	mcuCount         int
 }
 
+func (m *model) selectModel(isLight bool) {
+	if m.isLight = isLight; isLight && m.light == nil {
+		m.light = &lightModel{}
+	}
+}
+
+// isRunLight reports whether the light model codes the current run.
+func (m *model) isRunLight() bool { return m.isLight && !m.header.isLossless }
+
 func (m *model) startRun(h *header) {
 	m.header, m.ringIndex, m.mcuCount = h, 0, 0
 	if h.isLossless {
@@ -62,8 +73,12 @@ func (m *model) startRun(h *header) {
 		return
 	}
 	summaryCount := (h.mcusPerRow + 1) * len(h.blockComponents)
-	m.summaries = slices.Grow(m.summaries[:0], summaryCount)[:summaryCount]
-	clear(m.summaries)
+	if m.isLight {
+		m.light.startRun(h, summaryCount)
+	} else {
+		m.summaries = slices.Grow(m.summaries[:0], summaryCount)[:summaryCount]
+		clear(m.summaries)
+	}
 	firstBlock := 0
 	for i := range h.components {
 		c := &h.components[i]
@@ -134,9 +149,13 @@ func (m *model) codeMCU(blocks []block) {
 		}
 		b.codeBlock(m.mcuCount < m.header.mcusPerRow)
 	}
+	m.advanceMCU()
+}
+
+func (m *model) advanceMCU() {
 	m.mcuCount++
-	m.ringIndex += len(blocks)
-	if m.ringIndex == len(m.summaries) {
+	m.ringIndex += len(m.header.blockComponents)
+	if m.ringIndex > m.header.mcusPerRow*len(m.header.blockComponents) {
 		m.ringIndex = 0
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // scanPaddingBytes exceeds the longest MCU, so that a reader's offset needs a check only after each MCU.
-const scanPaddingBytes = maxBlocksPerMCU*64*4 + 16
+const scanPaddingBytes = (maxBlocksPerMCU + 1) * maxBlockBytes
 
 // splitScan passes the entropy-coded data at the start of data to visit, and returns its length. A run has
 // no stuffed zeros. Its marker is the restart marker that follows it, or 0.

@@ -33,9 +33,9 @@ type Options struct {
 	CoderCount int
 	// Improve stores a better payload for entry.ID, and returns what remains to be improved. Calls may overlap. After an
 	// error the payload stays as it is, and is tried again only if the error is context.Canceled.
-	Improve func(ctx context.Context, entry Entry) ([]Entry, error)
-	// MayRecode reports whether the base is known to decode recoded JPEG scans.
-	MayRecode func() bool
+	// isLight selects the model for JPEG scans.
+	Improve   func(ctx context.Context, entry Entry, isLight bool) ([]Entry, error)
+	GetModels func() Models
 	// GetReadTime returns for how long the disk has been busy with reads for contacts.
 	GetReadTime func() time.Duration
 }
@@ -117,9 +117,9 @@ func (b *Backlog) IsRunning() bool {
 // WaitForProgress reports whether an improvement was in progress or due, and if so waits until the backlog has shrunk.
 func (b *Backlog) WaitForProgress(ctx context.Context) bool {
 	for hasWaited := false; ; hasWaited = true {
-		mayRecode := b.options.MayRecode()
+		models := b.options.GetModels()
 		b.mutex.Lock()
-		_, take := b.queue.findNext(mayRecode)
+		_, take := b.queue.findNext(models)
 		hasWork, progressed := b.isActive && (take != nil || len(b.running) > 0), b.progressed
 		b.mutex.Unlock()
 		if !hasWork {
@@ -183,21 +183,22 @@ func (b *Backlog) cancelImprovements() {
 
 // startImprovements starts as few improvements as keep the coders busy, because an offer discards an unfinished one.
 func (b *Backlog) startImprovements(ctx context.Context, improvements *sync.WaitGroup) {
-	mayRecode := b.options.MayRecode()
+	models := b.options.GetModels()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for b.pauseCount == 0 && b.runningChunks < b.options.CoderCount {
-		entry, take := b.queue.findNext(mayRecode)
+		entry, take := b.queue.findNext(models)
 		if take == nil {
 			return
 		}
 		take()
+		isLight := entry.Method != Refining && models.prefersLight(b.queue.contentBytes[Recoding], b.options.CoderCount)
 		chunkCount := int(min(max(entry.ContentBytes/compression.ChunkBytes, 1), int64(b.options.CoderCount)))
 		improvementContext, cancel := context.WithCancel(ctx)
 		b.running[entry.ID], b.runningChunks = cancel, b.runningChunks+chunkCount
 		improvements.Go(func() {
 			defer cancel()
-			remaining, err := b.options.Improve(improvementContext, entry)
+			remaining, err := b.options.Improve(improvementContext, entry, isLight)
 			b.finishImprovement(entry, chunkCount, remaining, err)
 		})
 	}

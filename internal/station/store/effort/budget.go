@@ -16,6 +16,8 @@ const (
 	// Fast is all methods but the recoding of JPEG scans.
 	Fast Method = iota
 	Recoding
+	// Refining replaces the light model of recoded scans with the full one. Only a [Backlog] does it.
+	Refining
 	methodCount
 )
 

@@ -69,10 +69,11 @@ type testStation struct {
 	options Options
 	stop    func()
 
-	mutex     sync.Mutex
-	mayRecode bool
-	busySince time.Time // of a disk that only reads for contacts, or the zero time
-	improved  []uint32
+	mutex      sync.Mutex
+	models     Models
+	lightCount int
+	busySince  time.Time // of a disk that only reads for contacts, or the zero time
+	improved   []uint32
 }
 
 func getID(sequence uint32) manifest.FileID { return manifest.FileID{Sequence: sequence} }
@@ -85,21 +86,25 @@ func startTestStation(t *testing.T) *testStation {
 	s := &testStation{}
 	s.options = Options{
 		FS: vfs.NewMemory(), Path: "/improvements", Logger: slog.New(slog.DiscardHandler), CoderCount: 2,
-		Improve: func(ctx context.Context, entry Entry) ([]Entry, error) {
+		Improve: func(ctx context.Context, entry Entry, isLight bool) ([]Entry, error) {
 			select {
 			case <-ctx.Done():
 				return nil, ctx.Err()
 			case <-time.After(time.Minute):
 			}
 			s.change(func() { s.improved = append(s.improved, entry.ID.Sequence) })
+			if isLight && entry.Method == Recoding {
+				s.change(func() { s.lightCount++ })
+				return []Entry{{entry.ID, Refining, entry.ContentBytes}}, nil
+			}
 			if entry.ID.Sequence == failingSequence {
 				return nil, errors.New("disk failure")
 			}
 			return nil, nil
 		},
-		MayRecode: func() (mayRecode bool) {
-			s.change(func() { mayRecode = s.mayRecode })
-			return mayRecode
+		GetModels: func() (models Models) {
+			s.change(func() { models = s.models })
+			return models
 		},
 		GetReadTime: func() (readTime time.Duration) {
 			s.change(func() {
@@ -148,7 +153,7 @@ func TestBacklogOrdersByGainAndSurvivesARestart(t *testing.T) {
 		s.expectImproved(t)
 		resume()
 		s.expectImproved(t, 2, failingSequence, 5)
-		s.change(func() { s.mayRecode = true })
+		s.change(func() { s.models.AllowsFull = true })
 		time.Sleep(10 * time.Second)
 		s.stop()
 		s.start()
@@ -191,4 +196,35 @@ func TestWaitForProgressEndsWithTheWorkThatCanRun(t *testing.T) {
 			t.Errorf("the wait took %s, expected the 2m of the fast entries", elapsed)
 		}
 	})
+}
+
+func TestLightModelPrecedesTheFullOneWhenTimeIsShort(t *testing.T) {
+	both := Models{AllowsFull: true, AllowsLight: true}
+	for name, test := range map[string]struct {
+		models             Models
+		contentBytes       int64
+		expectedOrder      []uint32
+		expectedLightCount int
+	}{
+		"idle station":            {both, 1e9, []uint32{2, 1}, 0},
+		"long backlog":            {both, 5e9, []uint32{2, 1, 2}, 1},
+		"contact":                 {Models{true, true, true}, 1e9, []uint32{2, 1, 1, 2}, 2},
+		"contact, old base":       {Models{AllowsFull: true, IsConnected: true}, 1e9, []uint32{2, 1}, 0},
+		"base that keeps up":      {both.LimitToBase(8e6, 16e6), 1e9, []uint32{2, 1}, 0},
+		"base of an unknown rate": {both.LimitToBase(1e9, 0), 1e9, []uint32{2, 1}, 0},
+		"slow base":               {both.LimitToBase(9e6, 16e6), 1e9, []uint32{2, 1}, 2},
+		"overloaded base":         {both.LimitToBase(25e6, 16e6), 1e9, nil, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startTestStation(t)
+				s.change(func() { s.models = test.models })
+				s.AddEntries(Entry{getID(1), Recoding, test.contentBytes}, Entry{getID(2), Recoding, test.contentBytes})
+				s.expectImproved(t, test.expectedOrder...)
+				if s.lightCount != test.expectedLightCount {
+					t.Errorf("%d payloads got the light model, expected %d", s.lightCount, test.expectedLightCount)
+				}
+			})
+		})
+	}
 }

@@ -21,15 +21,18 @@ type Entry struct {
 type queue struct {
 	entries map[manifest.FileID]Entry
 	// waiting has the IDs by method, oldest first. It may also have removed ones.
-	waiting   [methodCount][]manifest.FileID
-	isChanged bool
+	waiting      [methodCount][]manifest.FileID
+	contentBytes [methodCount]int64 // of entries
+	isChanged    bool
 }
 
 func (q *queue) addEntry(entry Entry) {
 	if waiting := &q.waiting[entry.Method]; len(*waiting) > 2*len(q.entries) {
 		*waiting = slices.DeleteFunc(*waiting, func(id manifest.FileID) bool { return !q.contains(id) })
 	}
+	q.removeEntry(entry.ID)
 	q.entries[entry.ID], q.isChanged = entry, true
+	q.contentBytes[entry.Method] += entry.ContentBytes
 	q.waiting[entry.Method] = append(q.waiting[entry.Method], entry.ID)
 }
 
@@ -39,21 +42,26 @@ func (q *queue) contains(id manifest.FileID) bool {
 }
 
 func (q *queue) removeEntry(id manifest.FileID) {
-	q.isChanged = q.isChanged || q.contains(id)
-	delete(q.entries, id)
+	if entry, isFound := q.entries[id]; isFound {
+		q.contentBytes[entry.Method] -= entry.ContentBytes
+		q.isChanged = true
+		delete(q.entries, id)
+	}
 }
 
 // findNext returns the waiting entry that should be improved first, and a function that ends its waiting. Contacts take old
 // files first. The fast methods outrun a link, so they start there too. Recoding would be overtaken, so it starts from the newest.
-func (q *queue) findNext(mayRecode bool) (entry Entry, take func()) {
+func (q *queue) findNext(models Models) (entry Entry, take func()) {
 	for fast := &q.waiting[Fast]; len(*fast) > 0; *fast = (*fast)[1:] {
 		if entry, isFound := q.entries[(*fast)[0]]; isFound {
 			return entry, func() { *fast = (*fast)[1:] }
 		}
 	}
-	for slow := &q.waiting[Recoding]; len(*slow) > 0 && mayRecode; *slow = (*slow)[:len(*slow)-1] {
-		if entry, isFound := q.entries[(*slow)[len(*slow)-1]]; isFound {
-			return entry, func() { *slow = (*slow)[:len(*slow)-1] }
+	for method := Recoding; method < methodCount && models.Allows(method); method++ {
+		for slow := &q.waiting[method]; len(*slow) > 0; *slow = (*slow)[:len(*slow)-1] {
+			if entry, isFound := q.entries[(*slow)[len(*slow)-1]]; isFound {
+				return entry, func() { *slow = (*slow)[:len(*slow)-1] }
+			}
 		}
 	}
 	return Entry{}, nil
