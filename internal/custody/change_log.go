@@ -41,12 +41,16 @@ func (l *Ledger) logChange(changed topic) {
 	log.topics = append(log.topics, changed)
 }
 
-// visitChanges calls visit for at least the topics that have changed since cursor, for some of them repeatedly.
-func (l *Ledger) visitChanges(cursor uint64, visit func(topic)) {
+// visitChanges calls visit for at least the topics that have changed since cursor and that concern peer, for some of them repeatedly.
+func (l *Ledger) visitChanges(cursor uint64, peer *Summary, visit func(topic)) {
 	if cursor >= l.changes.start {
 		for _, changed := range l.changes.topics[cursor-l.changes.start:] {
 			visit(changed)
 		}
+		return
+	}
+	if peer.exchange != nil && peer.exchange.receiverRole != fleet.RoleBase {
+		l.visitScope(peer, visit)
 		return
 	}
 	for _, record := range l.facts {

@@ -52,6 +52,13 @@ func (l *Ledger) listFacts(kind Kind) []*Record {
 	return l.facts[start:end]
 }
 
+// iterateFactKinds yields the kinds of which the ledger has facts, in ascending order.
+func (l *Ledger) iterateFactKinds(yield func(Kind) bool) {
+	for rest := l.facts; len(rest) > 0 && yield(rest[0].kind); {
+		rest = rest[len(l.listFacts(rest[0].kind)):]
+	}
+}
+
 // locateFacts returns the bounds of the facts of one kind and subject.
 func (l *Ledger) locateFacts(kind Kind, subject fleet.NodeID) (start, end int) {
 	start = sort.Search(len(l.facts), func(i int) bool {

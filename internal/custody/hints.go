@@ -5,7 +5,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"sort"
 
 	"courier/internal/fleet"
 )
@@ -57,22 +56,14 @@ func (l *Ledger) ensureFeed(a *author, station fleet.NodeID) *feed {
 		return f
 	}
 	if len(a.feeds) >= maxFeedCount && a != l.self && l.getAuthorRole(a) != fleet.RoleBase {
-		if a.feeds = slices.DeleteFunc(a.feeds, func(f *feed) bool { return len(f.entries) == 0 }); len(a.feeds) >= maxFeedCount {
+		if l.removeFeeds(a, func(f *feed) bool { return len(f.entries) == 0 }); len(a.feeds) >= maxFeedCount {
 			return nil
 		}
 	}
 	index, _ := a.searchFeed(station)
 	a.feeds = slices.Insert(a.feeds, index, &feed{station: station})
+	l.indexStation(a, station)
 	return a.feeds[index]
-}
-
-// insertAuthor adds a to authors, which ascend by ID, unless it is there.
-func insertAuthor(authors []*author, a *author) []*author {
-	index := sort.Search(len(authors), func(i int) bool { return authors[i].id >= a.id })
-	if index < len(authors) && authors[index] == a {
-		return authors
-	}
-	return slices.Insert(authors, index, a)
 }
 
 func (l *Ledger) ensureAuthor(id fleet.NodeID) *author {
@@ -80,7 +71,9 @@ func (l *Ledger) ensureAuthor(id fleet.NodeID) *author {
 	if a == nil {
 		a = &author{id: id, hints: map[hintKey]*Record{}}
 		l.authorByID[id] = a
-		l.authors = insertAuthor(l.authors, a)
+		l.authors = setMembership(l.authors, a, true)
+		l.indexProfile(a, nil)
+		l.indexEnrollment(id)
 	}
 	return a
 }
@@ -241,7 +234,8 @@ func (l *Ledger) resetAuthor(a *author, incarnation Incarnation) {
 			l.removeHint(a, record)
 		}
 	}
-	a.incarnation, a.feeds, a.hasRefused = incarnation, nil, false
+	l.removeFeeds(a, func(*feed) bool { return true })
+	a.incarnation, a.hasRefused = incarnation, false
 }
 
 func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
@@ -292,15 +286,17 @@ func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
 	if added != nil {
 		switch added.Body.(type) {
 		case interface{ isBaseRequest() }:
-			l.requesters = insertAuthor(l.requesters, a)
+			l.requesters = setMembership(l.requesters, a, true)
 		case *PieceQuery:
-			l.queriers = insertAuthor(l.queriers, a)
+			l.queriers = setMembership(l.queriers, a, true)
 		}
 	}
 	l.indexScope(a, key, removed, added)
 	l.requests.replaceRecord(key.kind, removed, added)
 	if key.kind == KindProfile {
+		previous := a.profile
 		a.profile, _ = l.GetHint(a.id, KindProfile, Chunk{}).(*Profile)
+		l.indexProfile(a, previous)
 	}
 	if key.kind == KindHoldings {
 		holders := slices.DeleteFunc(slices.Clone(l.holders[key.subject]), func(r *Record) bool { return r == removed })

@@ -33,6 +33,7 @@ type Ledger struct {
 
 	authors    []*author // ascending by ID
 	authorByID map[fleet.NodeID]*author
+	index      authorIndex
 	// requesters have had a baseRequest, and queriers a [PieceQuery]. Both ascend by ID.
 	requesters, queriers []*author
 	holders              map[Chunk][]*Record
@@ -71,6 +72,7 @@ type Ledger struct {
 func NewLedger(self fleet.NodeID, epoch fleet.Epoch, signer manifest.Signer) *Ledger {
 	l := &Ledger{signer: signer, authorByID: map[fleet.NodeID]*author{}, holders: map[Chunk][]*Record{}}
 	l.outlines = map[Chunk]*outlineTable{}
+	l.index.byStation = map[fleet.NodeID][]*author{}
 	l.inherited = map[hintKey]*Record{}
 	l.requests.byRecipient = map[fleet.NodeID]Request{}
 	l.marks = map[fleet.NodeID]Mark{}

@@ -77,7 +77,7 @@ func (m *listing) selectTopics() (topics []topic) {
 		l.updateScope(peer)
 		appendTopics, answered, x.answeredFeeds = l.appendScopedTopics, x.answeredFeeds, nil
 	}
-	l.visitChanges(cursor, func(changed topic) {
+	l.visitChanges(cursor, peer, func(changed topic) {
 		if isThirdNode := changed.node != l.self.id && changed.node != peer.node; changed.kind != 0 || !isThirdNode || !peer.IsBacklogged {
 			topics = appendTopics(topics, changed, peer)
 		}

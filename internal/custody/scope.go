@@ -20,6 +20,8 @@ type scope struct {
 	servedStations map[fleet.NodeID]bool
 	// planned has the section of each station that the two nodes compare, and compared those that the peer has answered.
 	planned, compared map[fleet.NodeID]sectionKind
+	// neighborSources has the profile of each relay whose stations are planned as neighbors.
+	neighborSources map[*author]*Profile
 	// unassigned has the relays without a station of which the peer is told. It is nil if this node knew too many at the start.
 	unassigned       map[fleet.NodeID]bool
 	omitsThirdRelays bool
@@ -56,6 +58,7 @@ func (l *Ledger) updateScope(peer *Summary) {
 	}
 	if x.plannedRevision = l.scopeRevision; x.planned == nil {
 		x.servedStations, x.planned, x.compared = map[fleet.NodeID]bool{}, map[fleet.NodeID]sectionKind{}, map[fleet.NodeID]sectionKind{}
+		x.neighborSources = map[*author]*Profile{}
 		l.queueOpening(x)
 	}
 	for _, station := range l.listServedStations(peer) {
@@ -77,8 +80,10 @@ func (l *Ledger) updateScope(peer *Summary) {
 		x.planSection(station, l.selectSection(station, x))
 	}
 	if x.receiverRole != fleet.RoleBase {
-		for _, a := range l.authors {
-			x.planNeighbors(a)
+		for _, station := range slices.Sorted(maps.Keys(x.servedStations)) {
+			for _, a := range l.index.byStation[station] {
+				x.planNeighbors(a)
+			}
 		}
 	}
 }
@@ -95,10 +100,11 @@ func (x *exchange) planSection(station fleet.NodeID, kind sectionKind) {
 // planNeighbors adds the reports of the stations that share the relay a with one of the peer's. Their claims compete for
 // its disk, and the stations end a deadlock together. A relay of many stations would make the whole fleet neighbors.
 func (x *exchange) planNeighbors(a *author) {
-	if x.omitsThirdRelays || !a.hasRole(fleet.RoleRelay) || len(a.profile.Stations) > MaxSmallFleetCount {
+	if x.omitsThirdRelays || !a.hasRole(fleet.RoleRelay) || len(a.profile.Stations) > MaxSmallFleetCount || x.neighborSources[a] == a.profile {
 		return
 	}
 	if slices.ContainsFunc(a.profile.Stations, func(station fleet.NodeID) bool { return x.servedStations[station] }) {
+		x.neighborSources[a] = a.profile
 		for _, station := range a.profile.Stations {
 			x.planSection(station, sectionStationReports)
 		}
@@ -247,6 +253,7 @@ func (x *exchange) admitRelay(relay fleet.NodeID, a *author) bool {
 
 // indexCertificate is called after a certificate of node has entered the ledger.
 func (l *Ledger) indexCertificate(node fleet.NodeID) {
+	l.indexEnrollment(node)
 	role := l.getRole(node)
 	if role == fleet.RoleStation && l.self.hasRole(fleet.RoleBase) {
 		l.scopeRevision++

@@ -135,14 +135,14 @@ func (l *Ledger) listUnassigned(d direction) (reporting, enrolled []fleet.NodeID
 		role := l.getRole(node)
 		return role != fleet.RoleStation && role != fleet.RoleBase
 	}
-	for _, a := range l.authors {
+	for _, a := range l.index.unassigned {
 		if isUnassigned(a.id, a) {
 			reporting = append(reporting, a.id)
 		}
 	}
-	for _, record := range l.listFacts(KindCertificate) {
-		if l.authorByID[record.subject] == nil && isUnassigned(record.subject, nil) {
-			enrolled = append(enrolled, record.subject)
+	for _, node := range l.index.enrolled {
+		if isUnassigned(node, nil) {
+			enrolled = append(enrolled, node)
 		}
 	}
 	return reporting, enrolled
@@ -157,7 +157,7 @@ type sectionWalk struct {
 
 // visitSections calls visit with each item of each section, and the index of that section.
 func (l *Ledger) visitSections(sections []section, d direction, visit func(index int, item sectionItem)) {
-	w, indexByStation := sectionWalk{l, d, visit}, map[fleet.NodeID]int{}
+	w := sectionWalk{l, d, visit}
 	for index, s := range sections {
 		switch s.kind {
 		case sectionFleet:
@@ -178,12 +178,9 @@ func (l *Ledger) visitSections(sections []section, d direction, visit func(index
 			}
 		default:
 			if w.visitStation(index, s); s.kind&sectionStationFiles != 0 {
-				indexByStation[s.subject] = index
+				w.visitFiles(index, s)
 			}
 		}
-	}
-	if len(indexByStation) > 0 {
-		w.visitFiles(sections, indexByStation)
 	}
 }
 
@@ -209,10 +206,9 @@ func (w sectionWalk) visitFacts(index int, facts []*Record) {
 
 func (w sectionWalk) visitFleet(index int) {
 	l := w.ledger
-	for rest := l.facts; len(rest) > 0; {
-		kind := rest[0].kind
+	for kind := range l.iterateFactKinds {
 		facts := l.listFacts(kind)
-		if rest = rest[len(facts):]; slices.Contains(stationFactKinds, kind) {
+		if slices.Contains(stationFactKinds, kind) {
 			facts = l.listFactsAbout(kind, 0)
 		}
 		w.visitFacts(index, facts)
@@ -224,7 +220,7 @@ func (w sectionWalk) visitFleet(index int) {
 
 func (w sectionWalk) visitParties(index int) {
 	w.visitFacts(index, w.ledger.listFactsAbout(KindCertificate, w.receiver))
-	for _, a := range w.ledger.authors {
+	for _, a := range w.ledger.listWidelyRelevant(w.direction) {
 		if a.id != w.receiver && w.ledger.isRelevantToAll(a, w.direction) {
 			w.visitNode(index, a.id)
 		}
@@ -269,34 +265,22 @@ func (d direction) getRequiredSection(a *author) sectionKind {
 	return sectionStationRelays
 }
 
-// visitFiles visits sectionStationFiles and sectionStationRelays of several stations.
-func (w sectionWalk) visitFiles(sections []section, indexByStation map[fleet.NodeID]int) {
-	var indexes []int
-	for _, a := range w.ledger.authors {
-		if a.id == w.receiver {
-			continue
-		}
+// visitFiles visits sectionStationFiles and sectionStationRelays.
+func (w sectionWalk) visitFiles(index int, s section) {
+	for _, a := range w.ledger.index.byStation[s.subject] {
 		isThirdRelay := w.ledger.isThirdRelay(a, w.direction)
-		findSection := func(station fleet.NodeID) (index int, isCompared bool) {
-			index, isCompared = indexByStation[station]
-			return index, isCompared && station != 0 && (!isThirdRelay || sections[index].kind&w.getRequiredSection(a) != 0)
-		}
-		for _, f := range a.feeds {
-			if index, isCompared := findSection(f.station); isCompared {
-				w.visit(index, sectionItem{author: a, feed: f})
-			}
-		}
-		if indexes = indexes[:0]; !isThirdRelay {
+		if a.id == w.receiver || isThirdRelay && s.kind&w.getRequiredSection(a) == 0 {
 			continue
 		}
-		for station := range a.iterateStations {
-			if index, isCompared := findSection(station); isCompared {
-				indexes = append(indexes, index)
-			}
+		f := a.findFeed(s.subject)
+		if f != nil {
+			w.visit(index, sectionItem{author: a, feed: f})
 		}
-		slices.Sort(indexes)
-		for _, index := range slices.Compact(indexes) {
-			w.visitNode(index, a.id)
+		if isThirdRelay && (f != nil && len(f.entries) > 0 || a.profile != nil && slices.Contains(a.profile.Stations, s.subject)) {
+			w.visitFacts(index, w.ledger.listFactsAbout(KindCertificate, a.id))
+			if reports := a.findFeed(0); reports != nil {
+				w.visit(index, sectionItem{author: a, feed: reports})
+			}
 		}
 	}
 }

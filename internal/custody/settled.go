@@ -80,7 +80,7 @@ func (l *Ledger) appendCatalogues(records []*Record, chunk Chunk) []*Record {
 }
 
 func (l *Ledger) listStationHints(station fleet.NodeID) (records []*Record) {
-	for _, a := range l.authors {
+	for _, a := range l.index.byStation[station] {
 		if f := a.findFeed(station); f != nil {
 			records = slices.AppendSeq(records, f.iterateRecords)
 		}

@@ -22,6 +22,8 @@ type holdingsCache struct {
 	chunk      custody.Chunk
 	revision   uint64
 	peer, base *custody.Holdings
+	// holderOffsets is nil until [Contact.CountOtherHolders] needs the files of each holder.
+	holderOffsets []piece.IndexSet
 }
 
 func (c *Contact) loadHoldings(f *File) (cache *holdingsCache, offset uint8) {
@@ -29,7 +31,7 @@ func (c *Contact) loadHoldings(f *File) (cache *holdingsCache, offset uint8) {
 	chunk, offset := custody.LocateFile(f.ID)
 	if c.holdings.chunk != chunk || c.holdings.revision != ledger.Revision() {
 		peer, base := ledger.GetHoldings(c.peer.ID, chunk), ledger.GetHoldings(c.scheduler.baseID, chunk)
-		c.holdings = holdingsCache{chunk, ledger.Revision(), peer, base}
+		c.holdings = holdingsCache{chunk: chunk, revision: ledger.Revision(), peer: peer, base: base}
 	}
 	return &c.holdings, offset
 }

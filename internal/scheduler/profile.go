@@ -157,7 +157,7 @@ func (s *Scheduler) adoptStations(peer Peer) {
 	}
 	isNew := func(station fleet.NodeID) bool { return !slices.Contains(s.profile.Stations, station) }
 	isFirst := len(s.profile.Stations) == 0 && len(profile.Stations) <= custody.MaxSmallFleetCount
-	if slices.ContainsFunc(profile.Stations, isNew) && (isFirst || s.IsGateway() || s.isCloser(s.config.Self, peer.ID)) {
+	if slices.ContainsFunc(profile.Stations, isNew) && (isFirst || s.IsGateway() || isShorterPath(s.findHopCount(s.config.Self), s.findHopCount(peer.ID))) {
 		for _, station := range profile.Stations {
 			s.addStation(station)
 		}

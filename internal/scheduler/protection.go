@@ -85,6 +85,32 @@ func (s *Scheduler) Holders(id manifest.FileID) iter.Seq[Holder] {
 	}
 }
 
+// CountOtherHolders returns the number of results of [Scheduler.Holders] besides the peer, without reading their indexes.
+func (c *Contact) CountOtherHolders(f *File) (count int) {
+	s := c.scheduler
+	cache, offset := c.loadHoldings(f)
+	if cache.holderOffsets == nil {
+		cache.holderOffsets = []piece.IndexSet{}
+		for _, record := range s.ledger.ListHolders(cache.chunk) {
+			if id := record.Author; id != s.baseID && id != c.peer.ID && s.ledger.GetMark(id).State != custody.RelayLost {
+				cache.holderOffsets = append(cache.holderOffsets, record.Body.(*custody.Holdings).Levels()[0])
+			}
+		}
+	}
+	mask := piece.NewIndexSet(offset)
+	for _, offsets := range cache.holderOffsets {
+		if !offsets.Intersect(mask).IsEmpty() {
+			count++
+		}
+	}
+	for _, other := range s.contacts {
+		if other.peer.ID != c.peer.ID && other.peer.Role == fleet.RoleRelay && !other.isLimited() && other.IsOffered(f) {
+			count++
+		}
+	}
+	return count
+}
+
 // GetHopCount returns the fewest contacts over which a relay is known to reach the base without a
 // station: 1 if it has met the base, and 0 if no path is known.
 func (s *Scheduler) GetHopCount(relay fleet.NodeID) int {
@@ -92,6 +118,21 @@ func (s *Scheduler) GetHopCount(relay fleet.NodeID) int {
 		s.hopCounts = s.computeHopCounts(func(fleet.NodeID) bool { return true })
 	}
 	return s.hopCounts[relay]
+}
+
+// findHopCount equals [Scheduler.GetHopCount], but does not search the fleet for a relay within two contacts of the base.
+func (s *Scheduler) findHopCount(relay fleet.NodeID) int {
+	hasVisit := func(id fleet.NodeID, isSelected func(custody.Visit) bool) bool {
+		profile := s.ledger.GetProfile(id)
+		return profile != nil && profile.Role == fleet.RoleRelay && slices.ContainsFunc(profile.Visits, isSelected)
+	}
+	switch {
+	case hasVisit(relay, isBaseVisit):
+		return 1
+	case hasVisit(relay, func(visit custody.Visit) bool { return hasVisit(visit.Peer, isBaseVisit) }):
+		return 2
+	}
+	return s.GetHopCount(relay)
 }
 
 // computeHopCounts is a breadth-first search from the base over the visits that relays have published.

@@ -241,7 +241,10 @@ func (c *Contact) IsPeerCloser() bool {
 
 // isCloser reports whether relay has a shorter known path to the base than other.
 func (s *Scheduler) isCloser(relay, other fleet.NodeID) bool {
-	hopCount, otherHopCount := s.GetHopCount(relay), s.GetHopCount(other)
+	return isShorterPath(s.GetHopCount(relay), s.GetHopCount(other))
+}
+
+func isShorterPath(hopCount, otherHopCount int) bool {
 	return hopCount > 0 && (otherHopCount == 0 || hopCount < otherHopCount)
 }
 

@@ -180,7 +180,11 @@ func (m *Model) addNode(s *scheduler.Scheduler, id fleet.NodeID, profile *custod
 
 // loadEvents converts the visits of all nodes. It omits those that a clock step has put out of order.
 func (m *Model) loadEvents() {
-	m.events, m.HistoryHours = slices.Grow(m.events[:0], len(m.Nodes)*custody.MaxVisitCount), 0
+	visitCount := 0
+	for i := range m.Nodes {
+		visitCount += len(m.Nodes[i].profile.Visits)
+	}
+	m.events, m.HistoryHours = slices.Grow(m.events[:0], visitCount), 0
 	for i := range m.Nodes {
 		n, first := &m.Nodes[i], len(m.events)
 		visits := n.profile.Visits

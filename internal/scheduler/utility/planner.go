@@ -141,7 +141,7 @@ func (p *planner) takeProposal(q *batchQueue) (scheduler.Proposal, bool) {
 		case p.isArriving(f):
 			p.isStale = true
 			continue
-		case b.class == scheduler.ClassGain && !p.isLivePath && p.countHolders(f) > b.holderCount:
+		case b.class == scheduler.ClassGain && !p.isLivePath && p.contact.CountOtherHolders(f) > b.holderCount:
 			p.Update(f) // a simultaneous contact has taken it
 			continue
 		default:
@@ -160,14 +160,4 @@ func (p *planner) isWorthSpace(b *batch) bool {
 		return b.gain >= p.disk.computePrice(0)
 	}
 	return b.class == scheduler.ClassUrgent || !b.isOptional() || !p.disk.isHalfFull()
-}
-
-// countHolders returns the number of relays besides the peer that have or are being sent pieces of f.
-func (p *planner) countHolders(f *scheduler.File) (count int) {
-	for holder := range p.scheduler.Holders(f.ID) {
-		if holder.ID != p.contact.Peer().ID {
-			count++
-		}
-	}
-	return count
 }
