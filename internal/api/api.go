@@ -27,6 +27,9 @@ type Node interface {
 	// cumulative count of bytes read to reportProgress. A full quota gives an error
 	// marked with [ErrQuotaExceeded].
 	AcceptFile(ctx context.Context, source Source, options SendOptions, reportProgress func(readBytes int64)) (File, error)
+	// AcceptShortFiles accepts those sources of request that are faster together, and calls report, perhaps concurrently, with
+	// their final events. It leaves every other source, and every error, to AcceptFile.
+	AcceptShortFiles(ctx context.Context, request SendRequest, report func(SendEvent))
 	// Wait blocks until condition holds or ctx ends.
 	Wait(ctx context.Context, condition Condition) error
 	// Connect dials address once and returns the peer's name after the handshake.

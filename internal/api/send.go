@@ -38,17 +38,22 @@ type SendOptions struct {
 type SendRequest struct {
 	SendOptions
 	Sources []Source `json:"sources"`
+	// Sizes, unless it is empty, has the size with which the client has found each source to be a regular file.
+	Sizes []int64 `json:"sizes,omitempty"`
 	// IsBrief leaves out the fields of each [SendEvent.File] that only JSON output shows.
 	IsBrief bool `json:"brief,omitempty"`
 }
 
 // SendEvent reports on Sources[Index]: its acceptance if File is set, its
-// failure if Error is set, and otherwise its progress.
+// failure if Error is set, and otherwise its progress. In answer to a brief request with
+// sizes, it may instead report that the sources at Indexes are new files with those sizes and IDs.
 type SendEvent struct {
-	Index     int    `json:"index"`
-	ReadBytes int64  `json:"read_bytes,omitempty"`
-	File      *File  `json:"file,omitempty"`
-	Error     *Error `json:"error,omitempty"`
+	Index     int      `json:"index"`
+	ReadBytes int64    `json:"read_bytes,omitempty"`
+	File      *File    `json:"file,omitempty"`
+	Error     *Error   `json:"error,omitempty"`
+	Indexes   []int    `json:"indexes,omitempty"`
+	IDs       []string `json:"ids,omitempty"`
 }
 
 // acceptFiles accepts the sources of request concurrently, and continues past a file that fails.
@@ -56,21 +61,44 @@ func acceptFiles(ctx context.Context, node Node, request SendRequest, emit func(
 	if request.Priority == "" {
 		request.Priority = "normal"
 	}
+	remaining := acceptShortFiles(ctx, node, request, emit)
 	group, groupContext := errgroup.WithContext(ctx)
 	var startedCount atomic.Int64
-	for range min(acceptConcurrency, len(request.Sources)) { // A goroutine for each file would grow a new stack each time.
+	for range min(acceptConcurrency, len(remaining)) { // A goroutine for each file would grow a new stack each time.
 		group.Go(func() (err error) {
 			for err == nil {
-				index := int(startedCount.Add(1)) - 1
-				if err = groupContext.Err(); err != nil || index >= len(request.Sources) {
+				position := int(startedCount.Add(1)) - 1
+				if err = groupContext.Err(); err != nil || position >= len(remaining) {
 					break
 				}
-				err = acceptFile(groupContext, node, request, index, emit)
+				err = acceptFile(groupContext, node, request, remaining[position], emit)
 			}
 			return err
 		})
 	}
 	return group.Wait()
+}
+
+// acceptShortFiles returns the indexes of the sources that it has not accepted.
+func acceptShortFiles(ctx context.Context, node Node, request SendRequest, emit func(SendEvent) error) (remaining []int) {
+	isAccepted := make([]bool, len(request.Sources))
+	if len(request.Sizes) > 0 {
+		node.AcceptShortFiles(ctx, request, func(event SendEvent) {
+			for _, index := range event.Indexes {
+				isAccepted[index] = true
+			}
+			if event.File != nil {
+				isAccepted[event.Index] = true
+			}
+			_ = emit(event) // A broken connection ends ctx.
+		})
+	}
+	for index := range request.Sources {
+		if !isAccepted[index] {
+			remaining = append(remaining, index)
+		}
+	}
+	return remaining
 }
 
 // acceptFile returns only the errors that end the whole request.

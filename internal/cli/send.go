@@ -1,9 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"os"
-	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -18,7 +18,7 @@ const (
 	// sendBatchSize keeps a request with the longest possible paths within the API's size limit.
 	sendBatchSize = 4096
 	// A request starts while sendOverlapSize files of earlier ones are unfinished, so that the station is never idle.
-	sendOverlapSize = 2048
+	sendOverlapSize = sendBatchSize
 )
 
 type sendFlags struct {
@@ -87,23 +87,15 @@ func (f *sendFlags) runSend(command *cobra.Command, arguments []string) error {
 			return err
 		}
 	}
-	list, err := listSources(ctx, arguments, f.root, directory)
-	if err == nil && f.isSet {
-		list.marker, err = list.moveMarkerLast(arguments[0], f.root, f.markerName)
-	}
-	if err != nil {
-		return err
-	}
-	report := newSendReport(command.OutOrStdout(), command.ErrOrStderr(), f.isJSON, list)
-	for _, file := range list.excluded {
-		if err := report.printResult(file); err != nil {
-			return err
-		}
+	report := newSendReport(command.OutOrStdout(), command.ErrOrStderr(), f.isJSON)
+	walk := func(visit func(sourceBatch)) error { return walkSources(ctx, arguments, f.root, directory, visit) }
+	if report.isSet = f.isSet; f.isSet {
+		walk = func(visit func(sourceBatch)) error { return f.walkSet(ctx, arguments[0], directory, visit) }
 	}
 	if f.isDryRun {
-		return previewSources(list, report)
+		return previewSources(walk, report)
 	}
-	return sendSources(ctx, client, f.SendOptions, list, report)
+	return sendSources(ctx, client, f.SendOptions, walk, report)
 }
 
 // announceSend keeps the station's contacts from being done while the command lists its sources, and between two batches.
@@ -113,34 +105,43 @@ func announceSend(ctx context.Context, client *api.Client) (finish func()) {
 	return cancel
 }
 
-func sendSources(ctx context.Context, client *api.Client, options api.SendOptions, list *sourceList, report *sendReport) error {
-	var reportMutex sync.Mutex
+// A sourceWalk calls visit with each batch of sources.
+type sourceWalk func(visit func(sourceBatch)) error
+
+// sendSources sends each batch while the walk goes on. The walk never waits, so that the progress line soon has its totals.
+func sendSources(ctx context.Context, client *api.Client, options api.SendOptions, walk sourceWalk, report *sendReport) error {
 	unfinished := semaphore.NewWeighted(sendBatchSize + sendOverlapSize)
 	group, groupContext := errgroup.WithContext(ctx)
-	sources := list.sources
-	if list.marker != nil {
-		sources, list.marker.SendOptions = sources[:len(sources)-1], options
-	}
-	for first := 0; first < len(sources); first += sendBatchSize {
-		request := api.SendRequest{SendOptions: options, IsBrief: !report.isJSON, Sources: sources[first:min(first+sendBatchSize, len(sources))]}
-		if err := unfinished.Acquire(groupContext, int64(len(request.Sources))); err != nil {
-			group.Go(func() error { return context.Cause(groupContext) })
-			break
+	previousStarted := make(chan struct{})
+	close(previousStarted)
+	var markerBatch sourceBatch
+	walkErr := walk(func(batch sourceBatch) {
+		mayStart, started, err := previousStarted, make(chan struct{}), report.addBatch(batch)
+		if previousStarted = started; batch.marker != nil {
+			markerBatch, batch = batch, sourceBatch{}
 		}
 		group.Go(func() error {
+			<-mayStart
+			if err == nil && unfinished.Acquire(groupContext, int64(len(batch.sources))) != nil {
+				err = context.Cause(groupContext)
+			}
+			if close(started); err != nil || len(batch.sources) == 0 {
+				return err
+			}
+			request := api.SendRequest{SendOptions: options, IsBrief: !report.isJSON, Sources: batch.sources, Sizes: batch.sizes}
+			readBytes := make([]int64, len(batch.sources))
 			return client.SendFiles(groupContext, request, func(event api.SendEvent) error {
-				if event.File != nil || event.Error != nil {
+				if unfinished.Release(int64(len(event.IDs))); event.File != nil || event.Error != nil {
 					unfinished.Release(1)
 				}
-				reportMutex.Lock()
-				defer reportMutex.Unlock()
-				return report.handleEvent(first+event.Index, event)
+				return report.handleEvent(batch, readBytes, event)
 			})
 		})
-	}
-	err := group.Wait()
-	if err == nil && list.marker != nil {
-		err = sendMarker(ctx, client, *list.marker, report)
+	})
+	err := cmp.Or(group.Wait(), walkErr)
+	if err == nil && markerBatch.marker != nil {
+		markerBatch.marker.SendOptions = options
+		err = sendMarker(ctx, client, markerBatch, report)
 	}
 	report.eraseProgress()
 	if err != nil && report.finishedCount > 0 {
@@ -152,19 +153,23 @@ func sendSources(ctx context.Context, client *api.Client, options api.SendOption
 }
 
 // previewSources reports each source as planned, or as failed if it is unreadable.
-func previewSources(list *sourceList, report *sendReport) error {
-	for index, source := range list.sources {
-		result := api.File{Path: source.Path, SizeBytes: list.sizes[index], State: fleet.FilePlanned}
-		file, err := os.Open(string(source.SourcePath))
-		if err == nil {
-			err = file.Close()
+func previewSources(walk sourceWalk, report *sendReport) (printErr error) {
+	walkErr := walk(func(batch sourceBatch) {
+		printErr = cmp.Or(printErr, report.addBatch(batch))
+		for index := 0; index < len(batch.sources) && printErr == nil; index++ {
+			result := api.File{Path: batch.sources[index].Path, SizeBytes: batch.sizes[index], State: fleet.FilePlanned}
+			file, err := os.Open(string(batch.sources[index].SourcePath))
+			if err == nil {
+				err = file.Close()
+			}
+			if isGenerated := batch.marker != nil && !batch.marker.EmptyModTime.IsZero(); err != nil && !isGenerated {
+				result.State, result.Reason = fleet.FileFailed, err.Error()
+			}
+			printErr = report.printResult(result)
 		}
-		if isGenerated := list.marker != nil && source == list.marker.Source && !list.marker.EmptyModTime.IsZero(); err != nil && !isGenerated {
-			result.State, result.Reason = fleet.FileFailed, err.Error()
-		}
-		if err := report.printResult(result); err != nil {
-			return err
-		}
+	})
+	if err := cmp.Or(walkErr, printErr); err != nil {
+		return err
 	}
 	return report.printSummary("dry run: would offer")
 }

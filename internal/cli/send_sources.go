@@ -21,15 +21,22 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// sourceList expands the arguments of send into regular files.
-type sourceList struct {
-	sources    []api.Source
-	sizes      []int64
-	totalBytes int64
+// sourceBatch is some regular files.
+type sourceBatch struct {
+	sources []api.Source
+	sizes   []int64
 	// excluded has the paths that are skipped or that cannot be sent.
 	excluded []api.File
-	// marker, unless nil, is the last of sources.
+	// marker, unless nil, describes the only source.
 	marker *api.MarkerRequest
+}
+
+// sourceList expands the arguments of send into regular files.
+type sourceList struct {
+	sourceBatch
+	totalBytes int64
+	// visit, unless it is nil, takes each batch of sendBatchSize sources.
+	visit func(sourceBatch)
 	// newestModTime is that of any file or directory.
 	newestModTime time.Time
 	// sidecars are the files that SQLite keeps beside a database.
@@ -44,26 +51,44 @@ type sourceList struct {
 
 // listSources walks arguments. It follows a symbolic link only if it is an argument itself.
 func listSources(ctx context.Context, arguments []string, root, nodeDirectory string) (*sourceList, error) {
-	list := &sourceList{sourceByPath: map[string]string{}, sourceByDirectory: map[string]string{}}
-	list.ownDirectories, _ = config.FindOwnDirectories(vfs.OS, nodeDirectory) // The request to the daemon reports a missing directory.
+	list := &sourceList{}
+	return list, list.addArguments(ctx, arguments, root, nodeDirectory)
+}
+
+// walkSources is listSources in batches. After a usage error it has visited none.
+func walkSources(ctx context.Context, arguments []string, root, nodeDirectory string, visit func(sourceBatch)) error {
+	list := &sourceList{visit: visit}
+	err := list.addArguments(ctx, arguments, root, nodeDirectory)
+	if err == nil {
+		visit(list.sourceBatch)
+	}
+	return err
+}
+
+func (l *sourceList) addArguments(ctx context.Context, arguments []string, root, nodeDirectory string) (err error) {
+	l.sourceByPath, l.sourceByDirectory = map[string]string{}, map[string]string{}
+	l.ownDirectories, _ = config.FindOwnDirectories(vfs.OS, nodeDirectory) // The request to the daemon reports a missing directory.
 	for _, name := range []string{identity.FileName, api.AccessFileName} {
 		if info, err := os.Stat(filepath.Join(nodeDirectory, name)); err == nil {
-			list.secretFiles = append(list.secretFiles, info)
+			l.secretFiles = append(l.secretFiles, info)
 		}
 	}
-	for _, argument := range arguments {
-		absolutePath, path, err := resolveArgument(argument, root)
-		if err != nil {
-			return nil, err
+	absolutePaths, paths := make([]string, len(arguments)), make([]string, len(arguments))
+	for index, argument := range arguments {
+		if absolutePaths[index], paths[index], err = resolveArgument(argument, root); err != nil {
+			return err
 		}
-		if sourcePath, err := list.locateSource(argument, absolutePath); err != nil {
-			list.excludePath(path, fleet.FileFailed, err.Error())
+	}
+	for index, argument := range arguments {
+		absolutePath, path := absolutePaths[index], paths[index]
+		if sourcePath, err := l.locateSource(argument, absolutePath); err != nil {
+			l.excludePath(path, fleet.FileFailed, err.Error())
 		} else {
-			list.addTree(ctx, sourcePath, path, fleet.FileFailed)
+			l.addTree(ctx, sourcePath, path, fleet.FileFailed)
 		}
 	}
-	list.excludeSidecars()
-	return list, context.Cause(ctx)
+	l.excludeSidecars()
+	return context.Cause(ctx)
 }
 
 // excludeSidecars skips each sidecar whose database is sent, and fails the others.
@@ -203,6 +228,10 @@ func (l *sourceList) addFile(sourcePath, path string, sizeBytes int64) {
 	l.sources = append(l.sources, api.Source{SourcePath: api.Path(sourcePath), Path: api.Path(path)})
 	l.sizes = append(l.sizes, sizeBytes)
 	l.totalBytes += sizeBytes
+	if l.visit != nil && len(l.sources) == sendBatchSize {
+		l.visit(l.sourceBatch)
+		l.sourceBatch = sourceBatch{}
+	}
 }
 
 func (l *sourceList) excludePath(path string, state fleet.FileState, reason string) {

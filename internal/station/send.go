@@ -23,6 +23,23 @@ func (t *refusalTable) countPaths() int {
 	return len(t.byPath)
 }
 
+// newRequest returns a request that still lacks its paths.
+func (s *Service) newRequest(options api.SendOptions) (store.Request, error) {
+	priority, err := manifest.ParsePriority(options.Priority)
+	if err != nil {
+		return store.Request{}, api.MarkError(err, api.ErrInvalidRequest)
+	}
+	lossTolerance := s.Config.LossTolerance
+	if options.LossTolerance != nil {
+		lossTolerance = *options.LossTolerance
+	}
+	if lossTolerance < 0 || lossTolerance > config.MaxLossTolerance {
+		return store.Request{}, fmt.Errorf("%w: loss tolerance %d is outside the range 0 to %d",
+			api.ErrInvalidRequest, lossTolerance, config.MaxLossTolerance)
+	}
+	return store.Request{FS: s.sourceFS, Priority: priority, LossTolerance: uint8(lossTolerance), Again: options.Again, PrecedesRestore: s.precedesRestore}, nil
+}
+
 // AcceptFile implements [role.Service].
 func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api.SendOptions, reportProgress func(int64)) (api.File, error) {
 	return s.acceptSource(ctx, source, options, func(request store.Request) (store.Result, error) {
@@ -32,25 +49,14 @@ func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api
 }
 
 func (s *Service) acceptSource(ctx context.Context, source api.Source, options api.SendOptions, accept func(store.Request) (store.Result, error)) (api.File, error) {
-	priority, err := manifest.ParsePriority(options.Priority)
+	request, err := s.newRequest(options)
 	if err != nil {
-		return api.File{}, api.MarkError(err, api.ErrInvalidRequest)
+		return api.File{}, err
 	}
-	lossTolerance := s.Config.LossTolerance
-	if options.LossTolerance != nil {
-		lossTolerance = *options.LossTolerance
-	}
-	if lossTolerance < 0 || lossTolerance > config.MaxLossTolerance {
-		return api.File{}, fmt.Errorf("%w: loss tolerance %d is outside the range 0 to %d",
-			api.ErrInvalidRequest, lossTolerance, config.MaxLossTolerance)
-	}
+	request.SourcePath, request.Path = string(source.SourcePath), string(source.Path)
 	defer s.startActivity(&s.sends.acceptingCount)()
 	for _, watcher := range s.watchers {
 		watcher.PrepareSend(string(source.Path))
-	}
-	request := store.Request{
-		FS: s.sourceFS, SourcePath: string(source.SourcePath), Path: string(source.Path), Priority: priority,
-		LossTolerance: uint8(lossTolerance), Again: options.Again, PrecedesRestore: s.precedesRestore,
 	}
 	result, err := accept(request)
 	if err == nil && result.IsDatabase {
@@ -77,7 +83,7 @@ func (s *Service) acceptSource(ctx context.Context, source api.Source, options a
 	s.refusals.removePath(result.Path)
 	file := s.describeFile(&result.File)
 	file.Duplicate = result.IsDuplicate
-	if !result.IsSettled() && (result.Priority != priority || int(result.LossTolerance) != lossTolerance) {
+	if !result.IsSettled() && (result.Priority != request.Priority || result.LossTolerance != request.LossTolerance) {
 		file.Reason = fmt.Sprintf("keeps priority %s and loss tolerance %d because of an earlier send", result.Priority, result.LossTolerance)
 	}
 	return file, nil

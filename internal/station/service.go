@@ -31,6 +31,7 @@ type Service struct {
 	role.Core
 	store          *store.Station
 	sourceFS       *watch.TimeoutFS
+	burstSlots     *semaphore.Weighted
 	watchers       []*watch.Watcher
 	removals       watch.Removals
 	publisher      cataloguePublisher
@@ -77,6 +78,7 @@ func Initialize(fileSystem vfs.FS, directory string, isNewNode bool) error {
 // Open restores a station from its node directory.
 func Open(options role.Options) (*Service, error) {
 	s := &Service{Core: role.Core{Options: options}, resendRetries: map[manifest.FileID]resendRetry{}, sourceFS: watch.NewTimeoutFS(options.FS)}
+	s.burstSlots = semaphore.NewWeighted(countBurstSlots())
 	s.queryMatches.Store(&map[string]custody.IDSet{})
 	s.memberDays.lock = semaphore.NewWeighted(1)
 	if err := s.OpenNode(s.openStore, role.LocateStore(s.Directory, fleet.RoleStation)); err != nil {

@@ -109,16 +109,25 @@ func estimateEntropyBits(data []byte) (costBits float64) {
 func isNoise(sample []byte) bool {
 	const maxLag, maxByteCount = 8, 2048
 	step := len(sample)/maxByteCount | 1
-	for _, lag := range []int{0, 5, 6, 7, maxLag} {
-		var counts [256]int
-		byteCount, collisionCount, mask := 0, 0, filter{isDelta: lag > 0}.getDeltaMask()
-		for i := maxLag; i < len(sample); i += step {
-			value := sample[i] - sample[i-lag]&mask
-			collisionCount += counts[value]
-			counts[value]++
-			byteCount++
+	var counts [5][256]uint16 // of the bytes, and of their differences at the lags 5 to 8
+	byteCount := 0
+	for i := 0; i+maxLag < len(sample); i += step {
+		window := (*[maxLag + 1]byte)(sample[i:])
+		value := window[maxLag]
+		counts[0][value]++
+		counts[1][value-window[3]]++
+		counts[2][value-window[2]]++
+		counts[3][value-window[1]]++
+		counts[4][value-window[0]]++
+		byteCount++
+	}
+	expectedCount := byteCount * byteCount / 2 / 256
+	for index := range counts {
+		squareSum := 0
+		for _, count := range &counts[index] {
+			squareSum += int(count) * int(count)
 		}
-		if expectedCount := byteCount * byteCount / 2 / 256; collisionCount > expectedCount+expectedCount/4 {
+		if collisionCount := (squareSum - byteCount) / 2; collisionCount > expectedCount+expectedCount/4 {
 			return false
 		}
 	}

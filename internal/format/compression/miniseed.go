@@ -37,6 +37,8 @@ func hasRecordHeader(content []byte) bool {
 	for _, data := range [][]byte{content, content[len(content)/2:]} {
 		if offset, _ := findRecordHeader(data[:min(len(data), headerSearchBytes+frameBytes)]); offset >= 0 {
 			return true
+		} else if len(content) <= headerSearchBytes+frameBytes { // The search has covered the second half.
+			break
 		}
 	}
 	return false
@@ -45,6 +47,9 @@ func hasRecordHeader(content []byte) bool {
 // findRecordHeader returns the first header in data. The offset is -1 if there is none.
 func findRecordHeader(data []byte) (offset int, header recordHeader) {
 	for ; offset+frameBytes <= len(data); offset++ {
+		if data[offset] != 'M' && data[offset+7]&^' ' != 0 {
+			continue
+		}
 		isValid := false
 		if start := data[offset : offset+8]; string(start[:3]) == "MS\x03" {
 			header, isValid = parseVersion3Header(data[offset:])

@@ -293,15 +293,7 @@ func (s *Station) storeFile(a *acceptance) (src *source, err error) {
 	if err := s.admitInput(a); err != nil {
 		return nil, err
 	}
-	defer func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		a.releaseSpace()
-	}()
-	s.idleCallCount.Store(0)
-	if !a.isImprovement {
-		defer s.improvements.Pause()()
-	}
+	defer s.beginStoring(a)()
 	if a.info.Size() <= maxSmallFileBytes {
 		src, err = s.storeSmallFile(a)
 	} else {
@@ -311,6 +303,21 @@ func (s *Station) storeFile(a *acceptance) (src *source, err error) {
 		s.queueImprovement(a, src)
 	}
 	return src, err
+}
+
+// beginStoring pauses the background work. finish resumes it, and ends the reservation of a.
+func (s *Station) beginStoring(a *acceptance) (finish func()) {
+	s.idleCallCount.Store(0)
+	resumeImprovements := func() {}
+	if !a.isImprovement {
+		resumeImprovements = s.improvements.Pause()
+	}
+	return func() {
+		resumeImprovements()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		a.releaseSpace()
+	}
 }
 
 // chooseHeader returns the input's header, still without an ID and a time.

@@ -89,18 +89,34 @@ func (s *Station) WatchMembers() concurrency.Signal { return s.members.added }
 
 // isMember reports whether the input is stored without a manifest, to travel in a bundle.
 func (s *Station) isMember(a *acceptance) bool {
-	conditions := s.members.bundling.Load()
 	isPlainVersion := a.delta == nil && a.lost == nil && a.replaced == nil && a.prefixID == manifest.FileID{} && a.ResendOf == manifest.FileID{} && !a.IsUnfinished
+	return isPlainVersion && a.dataSet == "" && s.admitsMember(a.Priority, a.info.Size())
+}
+
+// admitsMember is isMember for a plain version.
+func (s *Station) admitsMember(priority manifest.Priority, sizeBytes int64) bool {
+	conditions := s.members.bundling.Load()
 	// A binary that has left members behind knows them, so a return to it is safe.
-	if !isPlainVersion || a.dataSet != "" || conditions == nil || conditions.IsBaseIncapable || conditions.IsOnTrial && s.backlog.IsEmpty() {
+	if conditions == nil || conditions.IsBaseIncapable || conditions.IsOnTrial && s.backlog.IsEmpty() {
 		return false
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if conditions.HasUrgentLink && a.Priority == manifest.PriorityUrgent && s.sources.Len() < maxOptionalSources {
+	if conditions.HasUrgentLink && priority == manifest.PriorityUrgent && s.sources.Len() < maxOptionalSources {
 		return false
 	}
-	return conditions.IsMember(a.info.Size(), s.totals.fileCount)
+	return conditions.IsMember(sizeBytes, s.totals.fileCount)
+}
+
+// CountSingleRoom returns how many more files travel alone before any becomes a member.
+func (s *Station) CountSingleRoom() int {
+	conditions := s.members.bundling.Load()
+	if conditions == nil {
+		return 0
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return max(conditions.MaxSingleCount-s.totals.fileCount, 0)
 }
 
 // commitMembers is writeSpool for the members of one class. It gives them consecutive IDs, so that the IDs of a bundle, and

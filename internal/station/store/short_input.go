@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -34,12 +35,16 @@ func (s *Station) readShortInput(ctx context.Context, request Request) (_ *input
 	if request.IsGrowing || request.IsUnfinished || request.Expected != nil && request.Expected.Size() > maxShortInputBytes {
 		return nil, nil
 	}
-	if request.FS == nil {
-		request.FS = s.options.FS
-	}
+	request.FS = s.getSourceFS(request.FS)
 	var file *shortFile
 	read := func(fileSystem vfs.FS) error {
-		file = readShortFile(fileSystem, request.SourcePath, request.Expected)
+		info, err := request.Expected, error(nil)
+		if info == nil { // Opening a device can have effects.
+			info, err = fileSystem.Stat(request.SourcePath)
+		}
+		if err == nil && info.Mode().IsRegular() && info.Size() <= maxShortInputBytes {
+			file = readShortFile(fileSystem, request.SourcePath, request.Expected, make([]byte, 2*info.Size()+1))
+		}
 		return nil
 	}
 	if runner, canHang := request.FS.(TimedRunner); canHang {
@@ -52,6 +57,9 @@ func (s *Station) readShortInput(ctx context.Context, request Request) (_ *input
 	}
 	return &input{Request: request, ctx: ctx, file: file, info: file.info}, nil
 }
+
+// getSourceFS resolves [Request.FS].
+func (s *Station) getSourceFS(fileSystem vfs.FS) vfs.FS { return cmp.Or(fileSystem, s.options.FS) }
 
 // useShortInput calls use, which has one of a few processor slots until it waits for space or for its commit. Otherwise
 // hundreds of acceptances would queue for each mutex, which then hands over to one goroutine at a time.
@@ -73,30 +81,23 @@ func (in *input) releaseProcessor() {
 	}
 }
 
-// readShortFile returns nil after any error, which the ordinary way of reading then reports.
-func readShortFile(fileSystem vfs.FS, path string, expected fs.FileInfo) *shortFile {
-	before := expected
-	if before == nil { // Otherwise the caller has found a regular file, and has looked for a writer since.
-		var err error
-		if before, err = fileSystem.Stat(path); err != nil || !before.Mode().IsRegular() || before.Size() > maxShortInputBytes {
-			return nil
-		}
-		if lease, err := fileSystem.AcquireLease(path); err == nil {
-			lease.Close()
-		} else if errors.Is(err, vfs.ErrHasWriter) {
-			return nil
-		}
-	}
+// readShortFile reads a regular file into the start of memory, which has twice its size and one byte. A caller that passes
+// expected has looked for a writer since. The result is nil after any error, which the ordinary way of reading then reports.
+func readShortFile(fileSystem vfs.FS, path string, expected fs.FileInfo, memory []byte) *shortFile {
 	file, err := fileSystem.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // A FIFO may have taken the name.
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
+	before, sizeBytes := expected, len(memory)/2
+	if before == nil {
+		if before, err = file.Stat(); err != nil || !before.Mode().IsRegular() || before.Size() != int64(sizeBytes) || vfs.HasWriter(fileSystem, path, file) {
+			return nil
+		}
+	}
 	// A write through a mapping can leave the stamp as it is, so the content is read twice. Files in /proc, and cached
 	// attributes on network file systems, understate the size, so the second read asks for one more byte.
-	sizeBytes := int(before.Size())
-	content := make([]byte, 2*sizeBytes+1)
-	first, second := content[:sizeBytes:sizeBytes], content[sizeBytes:]
+	first, second := memory[:sizeBytes:sizeBytes], memory[sizeBytes:]
 	if _, err := file.ReadAt(first, 0); err != nil || snapshot.HasMagic(first) {
 		return nil
 	}
@@ -118,7 +119,11 @@ type shortFile struct {
 }
 
 func (f *shortFile) ReadAt(data []byte, offset int64) (int, error) {
-	return bytes.NewReader(f.content).ReadAt(data, offset)
+	byteCount := copy(data, f.content[min(offset, int64(len(f.content))):])
+	if byteCount < len(data) {
+		return byteCount, io.EOF
+	}
+	return byteCount, nil
 }
 
 func (f *shortFile) Stat() (fs.FileInfo, error) { return f.info, nil }

@@ -162,6 +162,18 @@ func (t *TimeoutFS) RunWithTimeout(path string, operation func(vfs.FS) error) er
 	return err
 }
 
+// RunBriefly implements [stationstore.BurstRunner].
+func (t *TimeoutFS) RunBriefly(path string, operation func(vfs.FS) error) error {
+	const suffix = "\x00" // No file has that name, so path stays usable.
+	_, _, err := callWithin(t, waitLimit{timeout: min(stallTimeout, t.timeout)}, path+suffix, func() (none struct{}, _ error) {
+		if d, err := t.findDevice(path); err != nil || d.isSlow() {
+			return none, newTimeoutError(path)
+		}
+		return none, operation(t.FS)
+	})
+	return err
+}
+
 func (t *TimeoutFS) Stat(path string) (fs.FileInfo, error) {
 	return callWithTimeout(t, path, func() (fs.FileInfo, error) { return t.FS.Stat(path) })
 }

@@ -24,6 +24,19 @@ type osLease struct{ *os.File }
 
 func (l osLease) Stat() (fs.FileInfo, error) { return statFile(l.File) }
 
+// HasWriter reports whether a lease is refused with [ErrHasWriter]. file is open for reading at path.
+func HasWriter(fileSystem FS, path string, file File) bool {
+	if opened, isOS := file.(*osFile); isOS { // It saves a second lookup of path.
+		defer clearLease(opened.File)
+		return errors.Is(setReadLease(opened.File), ErrHasWriter)
+	}
+	lease, err := fileSystem.AcquireLease(path)
+	if err == nil {
+		lease.Close()
+	}
+	return errors.Is(err, ErrHasWriter)
+}
+
 func (osFS) AcquireLease(path string) (Lease, error) {
 	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 	if errors.Is(err, syscall.EWOULDBLOCK) { // a file server holds a write lease for its client

@@ -16,11 +16,16 @@ var OS FS = osFS{}
 type osFS struct{}
 
 func (osFS) OpenFile(path string, flag int, mode fs.FileMode) (File, error) {
-	file, err := os.OpenFile(path, flag, mode)
+	// [os.OpenFile] makes four more system calls to find out that the poller refuses a regular file.
+	var descriptor int
+	err := retryInterrupted(func() (err error) {
+		descriptor, err = unix.Open(path, flag|unix.O_CLOEXEC, uint32(mode.Perm()))
+		return err
+	})
 	if err != nil {
-		return nil, err
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
-	return &osFile{File: file, accessMode: flag & unix.O_ACCMODE}, nil
+	return &osFile{File: os.NewFile(uintptr(descriptor), path), accessMode: flag & unix.O_ACCMODE}, nil
 }
 
 func (osFS) Rename(oldPath, newPath string) error      { return os.Rename(oldPath, newPath) }

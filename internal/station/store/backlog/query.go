@@ -41,6 +41,18 @@ func (b *Backlog) GetLatest(path string) (*directory.Entry, error) {
 	return &entries[0], nil
 }
 
+// SelectKnownPaths returns those of paths for which [Backlog.GetLatest] may have a result.
+func (b *Backlog) SelectKnownPaths(paths []string) (isKnown map[string]bool, err error) {
+	if b.GetPendingIDs().IsEmpty() {
+		return nil, nil
+	}
+	err = b.useTable(func(table *versions.Table) (err error) {
+		isKnown, err = table.SelectKnownPaths(paths)
+		return err
+	})
+	return isKnown, err
+}
+
 // ListVersions returns the pending members that have path.
 func (b *Backlog) ListVersions(path string) ([]directory.Entry, error) {
 	return b.queryPending(func(table *versions.Table) ([]directory.Entry, error) { return table.ListVersions(path) })

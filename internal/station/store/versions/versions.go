@@ -7,6 +7,7 @@ package versions
 
 import (
 	"fmt"
+	"slices"
 
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
@@ -158,6 +159,25 @@ const latestQuery = "SELECT path, entry FROM versions WHERE path = ? ORDER BY ve
 // ListLatest returns the highest version of path, if it has any.
 func (t *Table) ListLatest(path string) ([]directory.Entry, error) {
 	return t.queryEntries(latestQuery, path)
+}
+
+// SelectKnownPaths returns those of paths that have a version. One row shows that a whole range of paths has none.
+func (t *Table) SelectKnownPaths(paths []string) (map[string]bool, error) {
+	isKnown, remaining := map[string]bool{}, slices.Sorted(slices.Values(paths))
+	return isKnown, t.db.Transact(func(tx *database.Tx) error {
+		for len(remaining) > 0 {
+			skippedCount := len(remaining)
+			for row := range tx.Query("SELECT path FROM versions WHERE path >= ? ORDER BY path LIMIT 1", remaining[0]) {
+				var isFound bool
+				if skippedCount, isFound = slices.BinarySearch(remaining, row.GetString(0)); isFound {
+					isKnown[remaining[skippedCount]] = true
+					skippedCount++
+				}
+			}
+			remaining = remaining[skippedCount:]
+		}
+		return nil
+	})
 }
 
 // ListVersions returns the versions of path in ascending order.
