@@ -110,7 +110,7 @@ func TestPagesFollowADeliveryInChromium(t *testing.T) {
 	tab.checkLayout("days")
 	runInBrowser(tab, chromedp.SendKeys("input[name=q]", "onerror\r"))
 	runInBrowser(tab, chromedp.WaitVisible("#files"))
-	if text := tab.waitForText("at the station for a relay"); !strings.Contains(text, markupName) || strings.Contains(text, "notes.txt") {
+	if text := tab.waitForText("the station, which has not sent enough pieces"); !strings.Contains(text, markupName) || strings.Contains(text, "notes.txt") {
 		t.Errorf("the search shows %q, expected only %q", text, markupName)
 	}
 	tab.checkLayout("search")

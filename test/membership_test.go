@@ -254,3 +254,11 @@ func TestClonedBaseStopsAtTheFirstAckOfTheOriginal(t *testing.T) {
 	makeRoundTrip(relays[1], station, clone)
 	clitest.CompareTrees(t, clone.GetDeliveredPath("station", ""), filepath.Dir(source))
 }
+
+func TestRunningBaseMarksARelayThatWasJustEnrolled(t *testing.T) {
+	t.Parallel()
+	testFleet := clitest.NewFleet(t)
+	base := testFleet.Base.Start()
+	testFleet.AddNode("truck", "relay")
+	base.MustRun("relay", "mark", "truck", "away", "--until", "3d")
+}

@@ -53,19 +53,31 @@ func TestTripIsAnnouncedByCommandAndPageAndSurvivesARestart(t *testing.T) {
 	checkContains(t, station.Run("trip", "--next", "volcano").Stderr, "a relay")
 
 	startThrottledContact(t, station, relay)()
-	clitest.WaitUntil(t, "the page offers the station", func() bool { return strings.Contains(fetchPage(t, relay, "trip"), "<option>volcano") })
+	_, key, _ := strings.Cut(relay.GetStatus().DriverURL, "?key=")
+	tripPath := "trip?key=" + key
+	clitest.WaitUntil(t, "the page offers the station", func() bool { return strings.Contains(fetchPage(t, relay, tripPath), "<option>volcano") })
 	relay.MustRun("trip", "--cancel")
 	form := url.Values{"next": {"volcano"}, "depart": {"20m"}}
-	if code := postForm(t, relay, "trip", form, "cross-site"); code != http.StatusForbidden || relay.GetStatus().Trip != nil {
+	for _, path := range []string{"trip", "trip?key=", "trip?key=" + key[1:], "ready"} {
+		if code := postForm(t, relay, path, form, "same-origin"); code != http.StatusForbidden || relay.GetStatus().Trip != nil {
+			t.Errorf("%s got the status %d, expected 403 and no trip", path, code)
+		}
+	}
+	for _, path := range []string{"", "drive", "files", "status.json", "metrics"} {
+		if strings.Contains(fetchPage(t, relay, path), key) {
+			t.Errorf("/%s reveals the key of the driver's page", path)
+		}
+	}
+	if code := postForm(t, relay, tripPath, form, "cross-site"); code != http.StatusForbidden || relay.GetStatus().Trip != nil {
 		t.Errorf("another site's form got the status %d, expected 403 and no trip", code)
 	}
 	if code := postForm(t, station, "trip", form, "same-origin"); code != http.StatusNotFound {
 		t.Errorf("a station answers the form with %d, expected 404", code)
 	}
-	if code := postForm(t, relay, "trip", url.Values{"next": {"<b>"}}, "same-origin"); code != http.StatusBadRequest {
+	if code := postForm(t, relay, tripPath, url.Values{"next": {"<b>"}}, "same-origin"); code != http.StatusBadRequest {
 		t.Errorf("an invalid name got the status %d, expected 400", code)
 	}
-	postForm(t, relay, "trip", form, "same-origin")
+	postForm(t, relay, tripPath, form, "same-origin")
 	checkContains(t, fetchPage(t, relay, "drive"), "Next stop: volcano")
 }
 

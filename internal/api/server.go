@@ -21,6 +21,8 @@ const (
 // Server serves the API of one node.
 type Server struct {
 	mux *http.ServeMux
+	// Prepare, unless nil, runs before each request. It is set before the server starts.
+	Prepare func()
 }
 
 // NewServer returns a server for node. [Endpoint.Handle] adds further operations.
@@ -36,7 +38,14 @@ func (s *Server) RefuseEndpoint(name string, err error) {
 }
 
 // GetHandler returns the endpoints without authentication, for a client in the same process.
-func (s *Server) GetHandler() http.Handler { return markOutdatedClients(s.mux) }
+func (s *Server) GetHandler() http.Handler {
+	return markOutdatedClients(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if s.Prepare != nil {
+			s.Prepare()
+		}
+		s.mux.ServeHTTP(response, request)
+	}))
+}
 
 // Serve publishes the access file in nodeDirectory and serves until ctx ends.
 // It returns after every handler has returned. The caller must hold the node's lock.

@@ -17,6 +17,8 @@ type Status struct {
 	// ListenAddress is the bound address on which the node accepts contacts.
 	ListenAddress string `json:"listen_address"`
 	StatusURL     string `json:"status_url,omitempty"`
+	// DriverURL is a relay's page with the key for its forms. No page shows it.
+	DriverURL string `json:"driver_url,omitempty"`
 
 	UsedBytes  int64 `json:"used_bytes"`
 	QuotaBytes int64 `json:"quota_bytes"`

@@ -13,31 +13,34 @@ var researchFlags = map[string][]string{
 
 const researchCommand = "scorecard"
 
-// hideResearchOptions leaves researchFlags and researchCommand out of the help, except that of --help-all.
+// hideResearchOptions leaves researchFlags and researchCommand out of the help, except that of --help-all, which every command has.
 func hideResearchOptions(root *cobra.Command) {
+	var hiddenFields []*bool
 	for _, command := range root.Commands() {
 		if command.Name() == researchCommand {
-			addHelpAllFlag(root, &command.Hidden)
+			hiddenFields = append(hiddenFields, &command.Hidden)
 		}
-		var hiddenFields []*bool
 		for _, name := range researchFlags[command.Name()] {
 			hiddenFields = append(hiddenFields, &command.Flag(name).Hidden)
 		}
-		if len(hiddenFields) > 0 {
-			addHelpAllFlag(command, hiddenFields...)
-		}
 	}
-}
-
-// addHelpAllFlag sets hiddenFields, and adds a flag that clears them and prints the help of command.
-func addHelpAllFlag(command *cobra.Command, hiddenFields ...*bool) {
 	for _, isHidden := range hiddenFields {
 		*isHidden = true
 	}
+	addHelpAllFlag(root, hiddenFields)
+}
+
+// addHelpAllFlag gives command and its descendants a flag that clears hiddenFields and prints their help. Only the help of
+// a command that hides something lists it.
+func addHelpAllFlag(command *cobra.Command, hiddenFields []*bool) {
 	command.Flags().BoolFunc("help-all", "help, with the options for research on routing", func(string) error {
 		for _, isHidden := range hiddenFields {
 			*isHidden = false
 		}
 		return command.Flags().Set("help", "true")
 	})
+	command.Flag("help-all").Hidden = command.HasParent() && (command.Parent().HasParent() || researchFlags[command.Name()] == nil)
+	for _, child := range command.Commands() {
+		addHelpAllFlag(child, hiddenFields)
+	}
 }

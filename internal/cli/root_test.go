@@ -63,3 +63,12 @@ func TestOnlyHelpAllShowsResearchOptions(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryCommandTakesHelpAll(t *testing.T) {
+	for _, command := range []string{"status", "connect", "relay", "relay mark", "init node"} {
+		var output strings.Builder
+		if exitCode := Execute(t.Context(), append(strings.Fields(command), "--help-all"), &output, &output); exitCode != 0 || !strings.Contains(output.String(), "courier "+command) {
+			t.Errorf("courier %s --help-all: exit code %d, output %q; expected 0 and its help", command, exitCode, &output)
+		}
+	}
+}

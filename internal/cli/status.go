@@ -136,6 +136,9 @@ func printStatus(output io.Writer, status api.Status) error {
 	if status.StatusURL != "" {
 		printRow("Status page", "%s", status.StatusURL)
 	}
+	if status.DriverURL != "" {
+		printRow("Driver's page", "%s", status.DriverURL)
+	}
 	for _, group := range status.GroupWarnings() {
 		printWarningGroup(table, group)
 	}

@@ -134,13 +134,35 @@ func ExplainDecodeError(err *toml.DecodeError, document []byte) (line int, expla
 	line, column := err.Position()
 	lines := strings.Split(string(document), "\n")
 	text := lines[min(max(line, 1), len(lines))-1]
-	cause := typeErrorPattern.ReplaceAllString(strings.TrimPrefix(err.Error(), "toml: "), "expected $2, found $1")
-	cause = strings.Replace(cause, "[]string", `a list such as ["a", "b"]`, 1)
+	cause := strings.TrimPrefix(err.Error(), "toml: ")
+	if match := typeErrorPattern.FindStringSubmatch(cause); match != nil {
+		cause = strings.Replace(cause, match[0], fmt.Sprintf("expected %s, found %s", describeType(match[2]), match[1]), 1)
+	}
 	if character, size := utf8.DecodeRuneInString(text[min(max(column-1, 0), len(text)):]); size > 1 {
 		// Word processors substitute typographic quotes and no-break spaces.
 		cause = fmt.Sprintf("unexpected character %#U (use ASCII quotes and spaces)", character)
 	}
 	return line, fmt.Sprintf("%s in %#.200q", cause, strings.TrimSpace(text))
+}
+
+// describeType returns the TOML form of a Go type.
+func describeType(name string) string {
+	element, isList := strings.CutPrefix(strings.TrimPrefix(name, "*"), "[]")
+	isTable := strings.Contains(element, ".") || strings.HasPrefix(element, "map[")
+	switch {
+	case isList && isTable:
+		return "a list of tables such as [{ key = 1 }], or one [[NAME]] section for each"
+	case isList && element == "string":
+		return `a list such as ["a", "b"]`
+	case isList:
+		return "a list such as [1, 2]"
+	case isTable:
+		return "a table such as { key = 1 }"
+	case element == "float64":
+		return "a number"
+	default:
+		return element
+	}
 }
 
 // explainUnknownKey recognizes a top-level key that was appended after a table, and so joined it.

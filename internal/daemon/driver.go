@@ -2,6 +2,8 @@ package daemon
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 
 	"courier/internal/api"
 	"courier/internal/monitor"
@@ -13,6 +15,12 @@ import (
 type driver struct {
 	*relay.Service
 	monitor *monitor.Monitor
+}
+
+// GetKey needs no state: a signature is a constant of the relay's key, and no peer gets one of this message.
+func (d driver) GetKey() string {
+	digest := sha256.Sum256(d.Identity.Sign([]byte("courier driver page\x00")))
+	return hex.EncodeToString(digest[:12])
 }
 
 func (d driver) SignalReady(context.Context) (api.Departure, error) {

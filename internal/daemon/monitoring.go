@@ -85,6 +85,9 @@ func (d *daemon) addStatusPage(status *api.Status) {
 	case page == nil:
 	case page.err == nil:
 		status.StatusURL = formatStatusURL(page.listener)
+		if driver := d.getDriver(); driver != nil {
+			status.DriverURL = status.StatusURL + "drive?key=" + driver.GetKey()
+		}
 	default:
 		status.AddWarning("status_page_unavailable", "status page: %v", page.err)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/subtle"
 	"errors"
 	"io"
 	"net/http"
@@ -18,58 +19,81 @@ const maxFormBytes = 4096
 
 // Driver receives what a driver says on a relay's page. Both are hints, which cost at most time if they are wrong.
 type Driver interface {
+	// GetKey returns the secret that the address of the driver's page must have for its forms.
+	GetKey() string
 	AnnounceTrip(ctx context.Context, request api.TripRequest) (api.TripResponse, error)
 	SignalReady(ctx context.Context) (api.Departure, error)
 }
 
+// driverPage is the data of drive.html.
+type driverPage struct {
+	api.Status
+	// Key is empty unless the request had the right one.
+	Key string
+}
+
 // tripForm is the content of the page on which a driver announces the next stop.
 type tripForm struct {
-	api.Status
+	driverPage
 	// Stops are the names of the fixed nodes.
 	Stops   []string
 	Request api.TripRequest
 	Error   string
 }
 
-// addDriverRoutes adds the only requests that change anything. Another site's page cannot make them.
-func (h *handler) addDriverRoutes(mux *http.ServeMux, driver Driver) {
-	handleForm := func(pattern string, submit http.HandlerFunc) {
-		mux.Handle(pattern, http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(submit, maxFormBytes)))
+// findKey returns the driver's key if request has it, or else "".
+func (h *handler) findKey(request *http.Request) string {
+	if key := request.URL.Query().Get("key"); h.driver != nil && subtle.ConstantTimeCompare([]byte(key), []byte(h.driver.GetKey())) == 1 {
+		return key
 	}
-	mux.Handle("GET /trip", h.serveStatus("text/html; charset=utf-8", func(_ *http.Request, output io.Writer, status api.Status) error {
-		return h.renderTripForm(output, tripForm{Status: status, Request: api.TripRequest{Departure: "now"}})
+	return ""
+}
+
+// addDriverRoutes adds the only requests that change anything. They need the key, and another site's page cannot make them.
+func (h *handler) addDriverRoutes(mux *http.ServeMux) {
+	handleForm := func(pattern string, serve http.HandlerFunc) {
+		mux.Handle(pattern, http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if h.findKey(request) == "" {
+				http.Error(response, "this form needs the address of the driver's page that 'courier status' prints on the relay", http.StatusForbidden)
+				return
+			}
+			serve(response, request)
+		}), maxFormBytes)))
+	}
+	handleForm("GET /trip", h.serveStatus("text/html; charset=utf-8", func(request *http.Request, output io.Writer, status api.Status) error {
+		return h.renderTripForm(output, tripForm{driverPage: driverPage{status, h.findKey(request)}, Request: api.TripRequest{Departure: "now"}})
 	}))
-	handleForm("POST /trip", func(response http.ResponseWriter, request *http.Request) { h.submitTrip(response, request, driver) })
+	handleForm("POST /trip", h.submitTrip)
 	handleForm("POST /ready", func(response http.ResponseWriter, request *http.Request) {
-		if _, err := driver.SignalReady(request.Context()); err != nil {
+		if _, err := h.driver.SignalReady(request.Context()); err != nil {
 			http.Error(response, err.Error(), http.StatusInternalServerError)
 			return
 		}
-		redirectToDriverPage(response)
+		h.redirectToDriverPage(response)
 	})
 }
 
 // redirectToDriverPage uses a relative address, which also holds behind a proxy.
-func redirectToDriverPage(response http.ResponseWriter) {
-	response.Header().Set("Location", "drive")
+func (h *handler) redirectToDriverPage(response http.ResponseWriter) {
+	response.Header().Set("Location", "drive?key="+h.driver.GetKey())
 	response.WriteHeader(http.StatusSeeOther)
 }
 
-func (h *handler) submitTrip(response http.ResponseWriter, request *http.Request, driver Driver) {
+func (h *handler) submitTrip(response http.ResponseWriter, request *http.Request) {
 	if err := request.ParseForm(); err != nil {
 		http.Error(response, err.Error(), http.StatusBadRequest)
 		return
 	}
 	trip := api.TripRequest{Next: request.PostForm.Get("next"), Departure: request.PostForm.Get("depart"), Arrival: request.PostForm.Get("arrive")}
-	_, tripErr := driver.AnnounceTrip(request.Context(), trip)
+	_, tripErr := h.driver.AnnounceTrip(request.Context(), trip)
 	if tripErr == nil {
-		redirectToDriverPage(response)
+		h.redirectToDriverPage(response)
 		return
 	}
 	var body bytes.Buffer
 	status, err := h.source.GetStatus(request.Context())
 	if err == nil {
-		err = h.renderTripForm(&body, tripForm{Status: status, Request: trip, Error: tripErr.Error()})
+		err = h.renderTripForm(&body, tripForm{driverPage: driverPage{status, h.findKey(request)}, Request: trip, Error: tripErr.Error()})
 	}
 	if err != nil || !errors.Is(tripErr, api.ErrInvalidRequest) {
 		http.Error(response, cmp.Or(err, tripErr).Error(), http.StatusInternalServerError)

@@ -34,6 +34,7 @@ var (
 
 type handler struct {
 	source    Source
+	driver    Driver // nil except at a relay
 	templates *template.Template
 	files     fileSummaryCache
 }
@@ -50,12 +51,12 @@ func NewHandler(source Source, driver Driver, listenAddress string) http.Handler
 		"formatMinute":  func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04") },
 		"formatTime":    func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") },
 	}
-	h := &handler{source: source, templates: template.Must(template.New("").Funcs(functions).ParseFS(templateFiles, "templates/*"))}
+	h := &handler{source: source, driver: driver, templates: template.Must(template.New("").Funcs(functions).ParseFS(templateFiles, "templates/*"))}
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", h.serveStatus("text/html; charset=utf-8", h.renderDashboard))
 	mux.Handle("GET /files", h.serveStatus("text/html; charset=utf-8", h.renderSearch))
-	mux.Handle("GET /drive", h.serveStatus("text/html; charset=utf-8", func(_ *http.Request, output io.Writer, status api.Status) error {
-		return h.templates.ExecuteTemplate(output, "drive.html", status)
+	mux.Handle("GET /drive", h.serveStatus("text/html; charset=utf-8", func(request *http.Request, output io.Writer, status api.Status) error {
+		return h.templates.ExecuteTemplate(output, "drive.html", driverPage{status, h.findKey(request)})
 	}))
 	mux.Handle("GET /status.json", h.serveStatus("application/json", func(_ *http.Request, output io.Writer, status api.Status) error {
 		return json.NewEncoder(output).Encode(status)
@@ -63,7 +64,7 @@ func NewHandler(source Source, driver Driver, listenAddress string) http.Handler
 	mux.Handle("GET /metrics", metrics.NewHandler(source.GetStatus))
 	mux.Handle("GET /assets/", http.FileServerFS(assetFiles))
 	if driver != nil {
-		h.addDriverRoutes(mux, driver)
+		h.addDriverRoutes(mux)
 	}
 	return protectHandler(mux, newHostPolicy(listenAddress))
 }
@@ -73,7 +74,7 @@ func (h *handler) serveStatus(contentType string, render func(*http.Request, io.
 	return func(response http.ResponseWriter, request *http.Request) {
 		var body bytes.Buffer
 		status, err := h.source.GetStatus(request.Context())
-		if err == nil {
+		if status.DriverURL = ""; err == nil { // Only the local API reveals the key.
 			err = render(request, &body, status)
 		}
 		if err != nil {
@@ -93,6 +94,7 @@ func protectHandler(next http.Handler, hosts hostPolicy) http.HandlerFunc {
 			return
 		}
 		response.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'self'")
+		response.Header().Set("Referrer-Policy", "same-origin")
 		response.Header().Set("X-Content-Type-Options", "nosniff")
 		response.Header().Set("Cache-Control", "no-store")
 		next.ServeHTTP(response, request)

@@ -139,18 +139,20 @@ func TestWeatherGroundsOnlyItsKinds(t *testing.T) {
 
 func TestParseDescriptionNamesTheCause(t *testing.T) {
 	for text, expectedError := range map[string]string{
-		"\nofered_days = 3":              "line 2: unknown key ofered_days",
-		"\n":                             "is empty",
-		"relay_bytes = 'large'":          `invalid size "large"`,
-		"offered_days = '3'":             "found string in",
-		"extends = “smoke”":              "use ASCII quotes",
-		"[[groups]]\n[[Groups]]":         `line 2: key "Groups" is spelled`,
-		"extends = 'mars'":               `unknown preset "mars"`,
-		"files_per_day = 10":             "outside min_file_bytes",
-		"files_per_day = 2000000000":     "files_per_day is 2000000000",
-		"depots = [{ site = 'base' }]":   "already has",
-		"weekly_loss = nan":              "weekly_loss is NaN",
-		"vehicles.drone.mbit_s = [9, 1]": "vehicles.drone.mbit_s is [9 1]",
+		"\nofered_days = 3":               "line 2: unknown key ofered_days",
+		"\n":                              "is empty",
+		"relay_bytes = 'large'":           `invalid size "large"`,
+		"weather = { kinds = ['drone'] }": "expected a list of tables such as",
+		"blackout_days = 3":               "expected a list such as [1, 2]",
+		"offered_days = '3'":              "found string in",
+		"extends = “smoke”":               "use ASCII quotes",
+		"[[groups]]\n[[Groups]]":          `line 2: key "Groups" is spelled`,
+		"extends = 'mars'":                `unknown preset "mars"`,
+		"files_per_day = 10":              "outside min_file_bytes",
+		"files_per_day = 2000000000":      "files_per_day is 2000000000",
+		"depots = [{ site = 'base' }]":    "already has",
+		"weekly_loss = nan":               "weekly_loss is NaN",
+		"vehicles.drone.mbit_s = [9, 1]":  "vehicles.drone.mbit_s is [9 1]",
 
 		"groups = [{ kind = 'drone', count = 1, route = ['station', 'pole'] }]": `group 1: route has "pole"`,
 	} {
