@@ -113,11 +113,21 @@ func (u *unpacking) deliverMembers(members []placedMember) (mismatched []placedM
 		return nil, s.lifetime.Err()
 	}
 	files := make([]*stagedFile, len(members))
+	grouped := make([]groupMember, 0, len(members))
 	for index, member := range members {
 		if u.file.state != stateRemoved && !u.isUndecodable[member.ID] && !s.isMemberSettled(member.ID) {
 			files[index] = u.stageMember(member)
 		}
+		if file := files[index]; file != nil && joinsGroup(file) {
+			s.setState(file, stateAssembling)
+			grouped = append(grouped, groupMember{stagedFile: file, offset: member.offset})
+		} else if file != nil {
+			s.queueAssembly(file)
+		}
 	}
+	s.mutex.Unlock()
+	u.startGroups(grouped)
+	s.mutex.Lock()
 	for _, file := range files {
 		for file != nil && s.isDeliveryRunning(file) {
 			if !s.waitForChange(file) {
@@ -190,7 +200,6 @@ func (u *unpacking) stageMember(member placedMember) *stagedFile {
 	}
 	file := s.addFileFrom(header, member.Secret, io.NewSectionReader(u.payload, member.offset, member.PayloadBytes))
 	file.signerGeneration = u.file.signerGeneration
-	s.queueAssembly(file)
 	return file
 }
 

@@ -58,7 +58,7 @@ func (s *Store) waitForNextBatch(pause time.Duration) {
 func (s *Store) mayBatchGrow() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.smallPool.workerCount+s.largePool.workerCount > 0 && len(s.filesByState[stateVerified]) < maxPausedFiles && !s.hasUrgentVerified
+	return s.smallPool.workerCount+s.largePool.workerCount+int(s.groupCount.Load()) > 0 && len(s.filesByState[stateVerified]) < maxPausedFiles && !s.hasUrgentVerified
 }
 
 func (s *Store) deliverVerified() {

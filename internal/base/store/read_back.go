@@ -38,12 +38,15 @@ func (s *Store) finishDeliverable(file *stagedFile) error {
 // It must follow a write.
 func (s *Store) syncDeliverable(file *stagedFile) error {
 	var timeErr error
-	setTime := func() { timeErr = s.fs.Chtimes(file.getDeliverable().Path, file.secret.ModTime) }
+	setTime := func() error { // Its failure loses no write.
+		timeErr = s.fs.Chtimes(file.getDeliverable().Path, file.secret.ModTime)
+		return nil
+	}
 	err := file.getDeliverable().SyncWith(func(data vfs.File) error {
 		if file.isSmall() {
-			return s.disk.SyncSmall(data, file.getContentBytes(), setTime)
+			return s.disk.SyncSmall(staging.SyncRequest{File: data, SizeBytes: file.getContentBytes(), SetTime: setTime})[0]
 		}
-		setTime()
+		_ = setTime()
 		return s.disk.SyncLarge(data, file.getContentBytes())
 	})
 	if err != nil && !file.isEncoded() {

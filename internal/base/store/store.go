@@ -118,6 +118,8 @@ type Store struct {
 	queueMemory                      *semaphore.Weighted
 	smallPool, largePool, bundlePool *assemblyPool
 	tableMemory                      [2]staging.Memory // of the urgent bundles, and of the others
+	groupDescriptors                 *semaphore.Weighted
+	groupCount                       atomic.Int32 // of the running groups
 	disk                             *staging.Disk
 	deliveryRequests                 concurrency.Signal // wakes the deliverer
 
@@ -180,6 +182,7 @@ func Open(options Options) (*Store, error) {
 		s.filesByState[state] = fileSet{}
 	}
 	s.smallPool, s.largePool, s.bundlePool = newAssemblyPools(s.codec.CountCoders())
+	s.groupDescriptors = semaphore.NewWeighted(int64(s.smallPool.maxWorkerCount))
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.tree = tree.New(s.lifetime, s.fs, s.layout, options.FileMode)
 	s.deliveries = delivery.New(s.lifetime, delivery.Options{

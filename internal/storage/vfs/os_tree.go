@@ -12,9 +12,28 @@ import (
 
 // osTree applies each operation relative to an open descriptor of the parent directory, so that no
 // other process can redirect it after the path was resolved. The zero value confines no path.
-type osTree struct{ root string }
+type osTree struct {
+	root string
+	// parents, unless it is nil, keeps the descriptor of each directory, or AT_FDCWD for one outside root.
+	parents map[string]int
+}
 
-func (osFS) Confine(root string) Tree { return osTree{root} }
+func (osFS) Confine(root string) Tree { return osTree{root: root} }
+
+// ShareParents calls use with a view of tree that resolves each parent directory only once, and is not safe for concurrent
+// use. A directory that is moved meanwhile takes the later operations with it, so use must be brief.
+func ShareParents(tree Tree, use func(Tree)) {
+	shared, isOS := tree.(osTree)
+	if !isOS {
+		use(tree)
+		return
+	}
+	shared.parents = map[string]int{}
+	use(shared)
+	for _, descriptor := range shared.parents {
+		closeParent(descriptor)
+	}
+}
 
 // entry is the pair of arguments by which renameat and similar system calls name a file.
 type entry struct {
@@ -23,23 +42,44 @@ type entry struct {
 }
 
 // resolvePath calls operation with the entry of path, and closes its descriptor afterwards.
-func (t osTree) resolvePath(path string, operation func(entry) error) error {
+func (t osTree) resolvePath(path string, operation func(entry) error) (err error) {
+	parentPath, name := filepath.Split(path)
+	parent, isKnown := t.parents[parentPath]
+	if !isKnown {
+		if parent, name, err = t.openParent(path); err != nil {
+			return err
+		} else if t.parents != nil && path == filepath.Clean(path) && name != "." {
+			t.parents[parentPath] = parent
+		} else {
+			defer closeParent(parent)
+		}
+	}
+	if parent == unix.AT_FDCWD {
+		name = path
+	}
+	return retryInterrupted(func() error { return operation(entry{parent, name}) })
+}
+
+// openParent returns AT_FDCWD for a path outside the root.
+func (t osTree) openParent(path string) (directory int, name string, _ error) {
 	relative, err := filepath.Rel(t.root, path)
 	if t.root == "" || err != nil || !filepath.IsLocal(relative) {
-		return retryInterrupted(func() error { return operation(entry{unix.AT_FDCWD, path}) })
+		return unix.AT_FDCWD, path, nil
 	}
 	names := strings.Split(relative, string(filepath.Separator))
-	directory, err := openDirectory(entry{unix.AT_FDCWD, t.root}, 0)
+	directory, err = openDirectory(entry{unix.AT_FDCWD, t.root}, 0)
 	for ; err == nil && len(names) > 1; names = names[1:] {
 		parent := directory
 		directory, err = openDirectory(entry{parent, names[0]}, unix.O_NOFOLLOW)
-		_ = unix.Close(parent) // Nothing was written through it.
+		closeParent(parent)
 	}
-	if err != nil {
-		return err
+	return directory, names[0], err
+}
+
+func closeParent(descriptor int) {
+	if descriptor != unix.AT_FDCWD {
+		_ = unix.Close(descriptor) // Nothing was written through it.
 	}
-	defer unix.Close(directory)
-	return retryInterrupted(func() error { return operation(entry{directory, names[0]}) })
 }
 
 func (t osTree) resolvePaths(oldPath, newPath string, operation func(oldEntry, newEntry entry) error) error {

@@ -100,10 +100,14 @@ func (r *Registry) PublishBatch(batch []*Delivery) {
 	runStep(func(*Delivery) error { return directoryErr })
 
 	// The kernel renames one file at a time, but the checks and the lookups of the paths can overlap.
-	concurrency.RunEach(min(1+len(batch)/filesPerRenamer, maxRenamerCount), batch, func(d *Delivery) error {
-		if d.Err == nil {
-			d.Err = r.publishFile(d)
-		}
+	concurrency.RunEach(maxRenamerCount, slices.Collect(slices.Chunk(batch, filesPerRenamer)), func(run []*Delivery) error {
+		vfs.ShareParents(r.tree.Confined, func(confined vfs.Tree) {
+			for _, d := range run {
+				if d.Err == nil {
+					d.Err = r.publishFile(d, confined)
+				}
+			}
+		})
 		return nil
 	})
 }

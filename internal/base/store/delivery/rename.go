@@ -9,6 +9,7 @@ import (
 
 	"courier/internal/base/store/tree"
 	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
 )
 
 // prepareDestination creates the ancestors of d's destination and links the version that it
@@ -41,7 +42,7 @@ func (r *Registry) prepareDestination(d *Delivery, directories tree.DirectorySet
 }
 
 // publishFile renames a staged file to its destination. It replaces only bytes that exist elsewhere.
-func (r *Registry) publishFile(d *Delivery) error {
+func (r *Registry) publishFile(d *Delivery, confined vfs.Tree) error {
 	destination := r.layout.GetDeliveryPath(&d.Entry).String()
 	if err := r.checkSource(d); err != nil {
 		return err
@@ -51,9 +52,9 @@ func (r *Registry) publishFile(d *Delivery) error {
 		return err
 	}
 	if mayReplace {
-		err = r.tree.Confined.Rename(d.SourcePath, destination)
+		err = confined.Rename(d.SourcePath, destination)
 	} else {
-		err = r.tree.Confined.RenameNoReplace(d.SourcePath, destination)
+		err = confined.RenameNoReplace(d.SourcePath, destination)
 	}
 	if err != nil && r.isRenamed(d, destination, err) {
 		return nil

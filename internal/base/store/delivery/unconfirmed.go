@@ -389,7 +389,7 @@ func (r *Registry) publishRevision(d *Delivery) error {
 	if err := r.history.Sync(); err != nil {
 		return err
 	}
-	if err := r.publishFile(d); err != nil {
+	if err := r.publishFile(d, r.tree.Confined); err != nil {
 		return err
 	}
 	if err := r.tree.SyncDirectories(tree.DirectorySet{r.layout.GetOutputPath(&d.Entry).GetParent(): true, {Root: r.layout.GetUnconfirmedDirectory(), Relative: "."}: true}); err != nil {

@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -33,15 +34,20 @@ type Disk struct {
 	turn concurrency.Semaphore
 
 	mutex     sync.Mutex
-	queue     []*syncRequest
+	queue     []*SyncRequest
 	isRunning bool // runBatches
 }
 
-type syncRequest struct {
-	file      vfs.File
-	sizeBytes int64
-	setTime   func()
-	result    chan error
+// A SyncRequest is one file of [Disk.SyncSmall].
+type SyncRequest struct {
+	File      vfs.File
+	SizeBytes int64
+	// SetTime changes the inode just before its fsync, which then shares a commit of the journal instead of flushing the
+	// device's cache by itself.
+	SetTime func() error
+
+	result *error
+	done   *sync.WaitGroup
 }
 
 // NewDisk returns an idle disk.
@@ -73,47 +79,53 @@ func (d *Disk) SyncLarge(file vfs.File, sizeBytes int64) error {
 	return file.DropCache()
 }
 
-// SyncSmall is SyncLarge for a file that is shorter than a run. Concurrent calls form a batch,
-// whose files are written in one run and then prefetched in the same order. setTime changes the inode just
-// before its fsync, which then shares a commit of the journal instead of flushing the device's cache by itself.
-func (d *Disk) SyncSmall(file vfs.File, sizeBytes int64, setTime func()) error {
-	request := &syncRequest{file, sizeBytes, setTime, make(chan error, 1)}
+// SyncSmall is SyncLarge for files that are shorter than a run, and returns the error of each. Concurrent calls form a
+// batch, whose files are written in one run and then prefetched in the same order.
+func (d *Disk) SyncSmall(requests ...SyncRequest) []error {
+	errs := make([]error, len(requests))
+	var done sync.WaitGroup
+	done.Add(len(requests))
 	d.mutex.Lock()
-	if d.queue = append(d.queue, request); !d.isRunning {
+	for index := range requests {
+		requests[index].result, requests[index].done = &errs[index], &done
+		d.queue = append(d.queue, &requests[index])
+	}
+	if !d.isRunning {
 		d.isRunning = true
 		go d.runBatches()
 	}
 	d.mutex.Unlock()
-	return <-request.result
+	done.Wait()
+	return errs
 }
 
 func (d *Disk) runBatches() {
 	for {
-		var batch []*syncRequest
+		var batch []*SyncRequest
 		_ = d.TakeTurn(func() error { // The batch grows while it waits for its turn.
 			batch = d.takeBatch()
 			for _, r := range batch { // Otherwise ext4 rounds each file's space up, and takes it from a pool of the present CPU.
-				r.file.Preallocate(0, r.sizeBytes)
+				r.File.Preallocate(0, r.SizeBytes)
 			}
 			for _, r := range batch {
-				_ = r.file.StartWriteback(0, r.sizeBytes) // The fsync reports any error.
+				_ = r.File.StartWriteback(0, r.SizeBytes) // The fsync reports any error.
 			}
 			return nil
 		})
 		if len(batch) == 0 {
 			return
 		}
-		errs := concurrency.RunEach(maxConcurrentSyncs, batch, func(r *syncRequest) error {
-			r.setTime()
-			return r.file.Sync()
+		errs := concurrency.RunEach(maxConcurrentSyncs, batch, func(r *SyncRequest) error {
+			return cmp.Or(r.SetTime(), r.File.Sync())
 		})
 		_ = d.TakeTurn(func() error {
 			for index, r := range batch {
 				if errs[index] == nil {
-					errs[index] = r.file.DropCache()
-					vfs.Prefetch(r.file, r.sizeBytes)
+					errs[index] = r.File.DropCache()
+					vfs.Prefetch(r.File, r.SizeBytes)
 				}
-				r.result <- errs[index]
+				*r.result = errs[index]
+				r.done.Done()
 			}
 			return nil
 		})
@@ -121,12 +133,12 @@ func (d *Disk) runBatches() {
 }
 
 // takeBatch clears isRunning if it returns nothing.
-func (d *Disk) takeBatch() (batch []*syncRequest) {
+func (d *Disk) takeBatch() (batch []*SyncRequest) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	count := 0
 	for sizeBytes := int64(0); count < min(len(d.queue), maxBatchCount) && sizeBytes < maxBatchBytes; count++ {
-		sizeBytes += d.queue[count].sizeBytes
+		sizeBytes += d.queue[count].SizeBytes
 	}
 	if batch, d.queue = d.queue[:count:count], d.queue[count:]; count == 0 {
 		d.queue = nil

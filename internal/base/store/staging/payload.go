@@ -52,12 +52,12 @@ type Directory struct {
 
 // NewDirectory does no I/O.
 func NewDirectory(fileSystem vfs.FS, path string) *Directory {
-	return &Directory{fileSystem, path, concurrency.NewSemaphore(maxConcurrentCreations)}
+	return &Directory{fileSystem, filepath.Clean(path), concurrency.NewSemaphore(maxConcurrentCreations)}
 }
 
 // NewPayload returns the payload of id with one of the suffixes. Its first write creates it.
 func (d *Directory) NewPayload(id manifest.FileID, suffix string) Payload {
-	return Payload{fs: d.fs, Path: filepath.Join(d.path, id.String()+suffix), creationSlots: d.creationSlots}
+	return Payload{fs: d.fs, Path: d.path + string(filepath.Separator) + id.String() + suffix, creationSlots: d.creationSlots}
 }
 
 // Read calls operation with the file, which must exist.
@@ -65,6 +65,26 @@ func (p *Payload) Read(operation func(vfs.File) error) error { return p.useFile(
 
 // Write calls operation with the file, which it creates if necessary.
 func (p *Payload) Write(operation func(vfs.File) error) error { return p.useFile(true, operation) }
+
+// Create returns the file, which must not exist. It stays open until [Payload.Release], and the caller syncs it.
+func (p *Payload) Create(mode fs.FileMode) (file vfs.File, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		return nil, fs.ErrClosed
+	}
+	p.creationSlots.Acquire()
+	defer p.creationSlots.Release()
+	p.MayExist = true
+	if file, err = p.fs.OpenFile(p.Path, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode); err == nil {
+		p.file = file
+		p.userCount++
+	}
+	return file, err
+}
+
+// Release follows a successful [Payload.Create].
+func (p *Payload) Release() { p.releaseFile(false) }
 
 func (p *Payload) useFile(isWrite bool, operation func(vfs.File) error) error {
 	file, err := p.acquireFile(isWrite)
