@@ -22,13 +22,30 @@ import disks
 import fast_link
 import first_copy
 import mix
+import peak_memory
 import peers
 import phases
 import unloading
 import windows
 from harness import run_command
 
-BENCHMARKS = [burst, codec, contention, convoy, crowd, disk_baseline, disks, fast_link, first_copy, mix, peers, phases, unloading, windows]
+BENCHMARKS = [
+    burst,
+    codec,
+    contention,
+    convoy,
+    crowd,
+    disk_baseline,
+    disks,
+    fast_link,
+    first_copy,
+    mix,
+    peak_memory,
+    peers,
+    phases,
+    unloading,
+    windows,
+]
 NAMESPACE_VARIABLE = "COURIER_BENCH_NAMESPACE"
 
 

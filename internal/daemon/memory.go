@@ -23,6 +23,10 @@ const (
 	// within 256 MiB.
 	targetHeapBytes = 208 << 20
 	minTightPercent = 20
+	// stationMemoryBytes is what Go may keep mapped at a station, whose code and version table take the rest of 256 MiB.
+	// runtimeBytes of it are stacks and the allocator's own.
+	stationMemoryBytes = 208 << 20
+	runtimeBytes       = 24 << 20
 )
 
 // garbageLimit lets garbage grow to the size of the live heap, as by default, but beyond maxBytes only to
@@ -30,20 +34,25 @@ const (
 type garbageLimit struct {
 	maxBytes   uint64
 	minPercent int
+	// memoryBytes, unless 0, also makes the runtime return free pages at once, as long as the live heap fits in it.
+	memoryBytes uint64
 }
 
 // selectGarbageLimit gives a relay, which has 128 MiB, less than the other roles.
 func selectGarbageLimit(role fleet.Role) garbageLimit {
-	if role == fleet.RoleRelay {
-		return garbageLimit{16 << 20, 25}
+	switch role {
+	case fleet.RoleRelay:
+		return garbageLimit{16 << 20, 25, 0}
+	case fleet.RoleStation:
+		return garbageLimit{64 << 20, 40, stationMemoryBytes}
 	}
-	return garbageLimit{64 << 20, 40}
+	return garbageLimit{64 << 20, 40, 0}
 }
 
 // manageMemory limits the garbage beside a large index, and returns unused memory to the system
 // after each period of work, until ctx ends. See journal/daemon-memory.md.
 func manageMemory(ctx context.Context, limit garbageLimit) {
-	if os.Getenv("GOGC") == "" {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		limit.apply(ctx)
 	}
 	var bytesAtCheck, bytesAtRelease uint64
@@ -68,7 +77,15 @@ func manageMemory(ctx context.Context, limit garbageLimit) {
 // within a second.
 func (g garbageLimit) apply(ctx context.Context) {
 	if ctx.Err() == nil {
-		debug.SetGCPercent(g.computePercent(readMetric("/gc/heap/live:bytes")))
+		liveBytes := readMetric("/gc/heap/live:bytes")
+		percent := g.computePercent(liveBytes)
+		debug.SetGCPercent(percent)
+		if g.memoryBytes > 0 {
+			if liveBytes*(100+minTightPercent) <= 100*targetHeapBytes { // Otherwise 256 MiB are out of reach.
+				percent = minTightPercent
+			}
+			debug.SetMemoryLimit(int64(max(g.memoryBytes, liveBytes*uint64(100+percent)/100+runtimeBytes)))
+		}
 		runtime.AddCleanup(new(*byte), g.apply, ctx)
 	}
 }

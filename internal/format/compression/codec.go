@@ -1,13 +1,22 @@
 package compression
 
 import (
+	"context"
+	"slices"
 	"sync"
 
+	"courier/internal/storage/buffer"
 	"courier/internal/storage/concurrency"
 )
 
 const (
-	// A coder takes 5 to 30 MiB, and its chunks 6 MiB. Each needs memoryBytesPerCoder of the computer, except for the first two.
+	// A coder takes coderBytes once it has used every method. It works on chunksPerCoder chunks, of which each takes its
+	// content and usually a shorter body.
+	coderBytes     = 24 << 20
+	chunksPerCoder = 3
+	chunkSlotBytes = ChunkBytes * 3 / 2
+	minChunkCount  = 8
+	// Without a budget, each coder needs memoryBytesPerCoder of the computer, except for the first two.
 	memoryBytesPerCoder = 400 << 20
 	minCoderCount       = 2
 	// maxIdleCallCount calls of [Codec.Maintain] without a chunk free the coders.
@@ -21,19 +30,46 @@ type Codec struct {
 }
 
 type coderPool struct {
+	memory     Memory
 	coderSlots concurrency.Semaphore
-	chunkSlots concurrency.Semaphore // a chunk takes 1 or 2 MiB
+	chunkSlots concurrency.Semaphore
 	meter      decodingMeter
 
 	mutex         sync.Mutex
+	coderReturned sync.Cond
 	idleCoders    []*chunkCoder
 	idleCallCount int
 }
 
+// Memory is a codec's part of a budget.
+type Memory struct{ coders, chunks *buffer.Account }
+
+// OpenMemory opens the next accounts of budget, which together take up to maxBytes.
+func OpenMemory(budget *buffer.Budget, maxBytes int64) Memory {
+	coderCount := max((maxBytes-minChunkCount*chunkSlotBytes)/(coderBytes+chunksPerCoder*chunkSlotBytes), 1)
+	return Memory{
+		coders: budget.OpenAccount(coderBytes, coderCount*coderBytes),
+		chunks: budget.OpenAccount(minChunkCount*chunkSlotBytes, maxBytes-coderCount*coderBytes),
+	}
+}
+
 // NewCodec returns a codec with one coder for each core, as far as the computer's memory allows. It holds no memory yet.
 func NewCodec() *Codec {
-	coderCount := min(concurrency.CountCores(), max(int(concurrency.GetMemoryBytes()/memoryBytesPerCoder), minCoderCount))
-	return &Codec{coderPool: &coderPool{coderSlots: concurrency.NewSemaphore(coderCount), chunkSlots: concurrency.NewSemaphore(8 + 3*coderCount)}}
+	return newCodec(Memory{}, max(int(concurrency.GetMemoryBytes()/memoryBytesPerCoder), minCoderCount))
+}
+
+// NewBoundedCodec is [NewCodec] within memory. It works with fewer coders while other accounts need the room.
+func NewBoundedCodec(memory Memory) *Codec {
+	return newCodec(memory, int(memory.coders.GetMaxBytes()/coderBytes))
+}
+
+func newCodec(memory Memory, maxCoderCount int) *Codec {
+	coderCount := min(concurrency.CountCores(), maxCoderCount)
+	pool := &coderPool{
+		memory: memory, coderSlots: concurrency.NewSemaphore(coderCount), chunkSlots: concurrency.NewSemaphore(minChunkCount + chunksPerCoder*coderCount),
+	}
+	pool.coderReturned.L = &pool.mutex
+	return &Codec{coderPool: pool}
 }
 
 // CountCoders returns how many chunks the codec works on at once.
@@ -52,8 +88,10 @@ func (codec *Codec) Maintain() {
 	codec.mutex.Lock()
 	defer codec.mutex.Unlock()
 	codec.idleCallCount++
-	if codec.idleCallCount >= maxIdleCallCount {
+	if codec.idleCallCount >= maxIdleCallCount || codec.memory.coders.ShouldShrink() {
+		codec.memory.coders.Release(int64(len(codec.idleCoders)) * coderBytes)
 		codec.idleCoders = nil
+		codec.coderReturned.Broadcast()
 	}
 }
 
@@ -61,30 +99,57 @@ func (codec *Codec) Maintain() {
 func (codec *Codec) useCoder(operation func(*chunkCoder) error) (err error) {
 	codec.coderSlots.Acquire()
 	defer codec.coderSlots.Release()
-	coder := codec.takeIdleCoder()
+	coder := codec.takeCoder()
+	defer func() { codec.returnCoder(coder) }()
 	if coder == nil {
 		if coder, err = newChunkCoder(); err != nil {
+			coder = nil
 			return err
 		}
 	}
 	if coder.isLight = codec.isLight; codec.isBackground {
 		concurrency.RunAtLowPriority(func() { err = operation(coder) })
-	} else {
-		err = operation(coder)
+		return err
 	}
-	codec.mutex.Lock()
-	defer codec.mutex.Unlock()
-	codec.idleCoders = append(codec.idleCoders, coder)
-	codec.idleCallCount = 0
-	return err
+	return operation(coder)
 }
 
-func (codec *Codec) takeIdleCoder() (coder *chunkCoder) {
+// takeCoder returns an idle coder, or nil with the memory for a new one.
+func (codec *Codec) takeCoder() *chunkCoder {
 	codec.mutex.Lock()
 	defer codec.mutex.Unlock()
-	if last := len(codec.idleCoders) - 1; last >= 0 {
-		coder = codec.idleCoders[last]
-		codec.idleCoders = codec.idleCoders[:last]
+	for len(codec.idleCoders) == 0 {
+		if codec.memory.coders.TryAcquire(coderBytes) {
+			return nil
+		}
+		codec.coderReturned.Wait()
 	}
+	last := len(codec.idleCoders) - 1
+	coder := codec.idleCoders[last]
+	codec.idleCoders = slices.Delete(codec.idleCoders, last, last+1)
 	return coder
+}
+
+func (codec *Codec) returnCoder(coder *chunkCoder) {
+	codec.mutex.Lock()
+	defer codec.mutex.Unlock()
+	if codec.idleCallCount = 0; coder == nil || codec.memory.coders.ShouldShrink() {
+		codec.memory.coders.Release(coderBytes)
+	} else {
+		codec.idleCoders = append(codec.idleCoders, coder)
+	}
+	codec.coderReturned.Signal()
+}
+
+// acquireChunk waits until another chunk may be in memory.
+func (codec *Codec) acquireChunk(contentBytes int) {
+	codec.chunkSlots.Acquire()
+	_ = codec.memory.chunks.Acquire(context.Background(), int64(contentBytes)*3/2) // It fails only if its context ends.
+}
+
+func (codec *Codec) releaseChunk(c *chunk) {
+	releaseBytes(c.content)
+	releaseBytes(c.body)
+	codec.memory.chunks.Release(int64(c.contentBytes) * 3 / 2)
+	codec.chunkSlots.Release()
 }

@@ -12,6 +12,7 @@ import (
 
 	"courier/internal/format/compression/jpeg/jpegtest"
 	"courier/internal/format/manifest"
+	"courier/internal/storage/buffer"
 )
 
 var testCodec = NewCodec()
@@ -119,4 +120,21 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("decoded %d bytes for %+v, error %v", sizeBytes, encoding, err)
 		}
 	})
+}
+
+func TestBoundedCodecGivesUpCodersAndKeepsWorking(t *testing.T) {
+	budget := buffer.NewBudget(144 << 20)
+	contacts := budget.OpenAccount(0, 1<<30)
+	codec := NewBoundedCodec(OpenMemory(budget, 144<<20))
+	content := generateText(rand.New(rand.NewPCG(1, 2)), 6*ChunkBytes)
+	for _, step := range []struct {
+		contactBytes  int64
+		maxCoderCount int
+	}{{0, 4}, {144 << 20, 1}} {
+		contacts.Charge(step.contactBytes)
+		result, err := codec.Encode(t.Context(), io.Discard, io.Discard, bytes.NewReader(content), int64(len(content)), nil)
+		if coderCount := len(codec.idleCoders); err != nil || result.Encoding.IsZero() || coderCount == 0 || coderCount > step.maxCoderCount {
+			t.Errorf("beside %d bytes: %d coders, result %+v, error %v; expected 1 to %d coders", step.contactBytes, coderCount, result, err, step.maxCoderCount)
+		}
+	}
 }

@@ -20,11 +20,6 @@ type chunk struct {
 	roundTripErr error
 }
 
-func (c *chunk) releaseMemory() {
-	releaseBytes(c.content)
-	releaseBytes(c.body)
-}
-
 // acquireBytes is [buffer.Acquire], except for a length that costs less to allocate than to recycle.
 func acquireBytes(length int) []byte {
 	if length < buffer.AlignmentBytes {
@@ -70,8 +65,8 @@ func (codec *Codec) runPipeline(ctx context.Context, contentBytes int64, read, t
 	previousTurns := make(chan struct{})
 	close(previousTurns)
 	for index := int64(0); index < countChunks(contentBytes) && ownSlots.Acquire(ctx, 1) == nil; index++ {
-		codec.chunkSlots.Acquire()
 		c := &chunk{index: index, contentBytes: getChunkBytes(index, contentBytes)}
+		codec.acquireChunk(c.contentBytes)
 		runStage(read, c)
 		turns, nextTurns := previousTurns, make(chan struct{}, len(writes))
 		previousTurns = nextTurns
@@ -82,8 +77,7 @@ func (codec *Codec) runPipeline(ctx context.Context, contentBytes int64, read, t
 				runStage(write, c)
 				nextTurns <- struct{}{}
 			}
-			c.releaseMemory()
-			codec.chunkSlots.Release()
+			codec.releaseChunk(c)
 			ownSlots.Release(1)
 		})
 	}
@@ -93,10 +87,9 @@ func (codec *Codec) runPipeline(ctx context.Context, contentBytes int64, read, t
 
 // runSingleChunk is runPipeline on the caller's goroutine. Starting another takes longer than encoding a small file.
 func (codec *Codec) runSingleChunk(ctx context.Context, contentBytes int, stages []stage) error {
-	codec.chunkSlots.Acquire()
-	defer codec.chunkSlots.Release()
+	codec.acquireChunk(contentBytes)
 	c := &chunk{contentBytes: contentBytes}
-	defer c.releaseMemory()
+	defer codec.releaseChunk(c)
 	for _, s := range stages {
 		if err := context.Cause(ctx); err != nil {
 			return err

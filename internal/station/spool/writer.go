@@ -5,12 +5,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/format/wire"
 	"courier/internal/storage/buffer"
-	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
 )
 
@@ -21,9 +21,8 @@ const maxSegmentsInFlight = 3
 // maxPreallocatedSegments limits the disk space that a writer holds ahead of its content to 128 MiB.
 const maxPreallocatedSegments = 32
 
-// segmentSlots limits the buffers of all writers to 40 MiB. A writer waits for a slot only after it
-// has passed its last buffer to a write, so waiting writers hold nothing that they need to continue.
-var segmentSlots = concurrency.NewSemaphore(10)
+// MaxWriterMemoryBytes is as much as all writers together can use to keep a disk busy.
+const MaxWriterMemoryBytes = 10 * segmentBytes
 
 // Writer creates one spool file. Filling, sealing and writing of successive segments overlap. The
 // caller ends it with Commit or Abort. It is not safe for concurrent use.
@@ -31,7 +30,8 @@ type Writer struct {
 	fileSystem vfs.FS
 	path       string
 	file       vfs.File
-	meter      *WriteMeter // may be nil
+	meter      *WriteMeter     // may be nil
+	memory     *buffer.Account // may be nil
 
 	buffer       []byte // the segment being filled, or nil
 	contentBytes int64
@@ -40,6 +40,7 @@ type Writer struct {
 	// The content from holeStart to holeEnd is whole pages of padding, which are not written.
 	holeStart, holeEnd int64
 	writes             *errgroup.Group
+	unwritten          sync.WaitGroup  // writes.Wait would end writeContext
 	writeContext       context.Context // cancelled by the first failed write
 }
 
@@ -62,6 +63,9 @@ func (w *Writer) ExpectBytes(contentBytes int64) {
 
 // SetMeter reports the writes of full segments to meter.
 func (w *Writer) SetMeter(meter *WriteMeter) { w.meter = meter }
+
+// SetMemory counts the segments in memory. If that has no room for another, the writer first finishes its earlier ones.
+func (w *Writer) SetMemory(memory *buffer.Account) { w.memory = memory }
 
 // Offset returns the content offset of the next byte.
 func (w *Writer) Offset() int64 { return w.contentBytes }
@@ -87,7 +91,10 @@ func (w *Writer) Write(data []byte) (int, error) {
 // getFreeSpace returns the unfilled data bytes of the current segment.
 func (w *Writer) getFreeSpace() []byte {
 	if w.buffer == nil {
-		segmentSlots.Acquire()
+		if !w.memory.TryAcquire(segmentBytes) {
+			w.unwritten.Wait()
+			w.memory.Charge(segmentBytes)
+		}
 		w.buffer = buffer.Acquire(segmentBytes)
 	}
 	return w.buffer[w.contentBytes%SegmentDataBytes : SegmentDataBytes]
@@ -114,7 +121,9 @@ func (w *Writer) flushSegment() {
 	if holeStart >= holeEnd {
 		holeStart, holeEnd = 0, 0
 	}
+	w.unwritten.Add(1)
 	w.writes.Go(func() (err error) {
+		defer w.unwritten.Done()
 		sealed := sealSegment(data, countColumns(len(data)/PageBytes))
 		if w.meter != nil && len(data) == SegmentDataBytes && holeEnd == 0 {
 			w.meter.update(1, 0)
@@ -126,14 +135,14 @@ func (w *Writer) flushSegment() {
 		if err == nil {
 			_, err = w.file.WriteBulkAt(sealed[holeEnd:], segmentIndex*segmentBytes+holeEnd)
 		}
-		releaseSegment(data)
+		w.releaseSegment(data)
 		return err
 	})
 }
 
-func releaseSegment(data []byte) {
+func (w *Writer) releaseSegment(data []byte) {
 	buffer.Release(data)
-	segmentSlots.Release()
+	w.memory.Release(segmentBytes)
 }
 
 // trimPreallocation frees the blocks after the full segments, which the padding must not keep.
@@ -191,7 +200,7 @@ func (w *Writer) Commit(directory []byte) error {
 // Abort removes the incomplete file.
 func (w *Writer) Abort() error {
 	if w.buffer != nil {
-		releaseSegment(w.buffer)
+		w.releaseSegment(w.buffer)
 	}
 	_ = w.writes.Wait() // The content is discarded, so its write errors do not matter.
 	return errors.Join(w.file.Close(), w.fileSystem.Remove(w.path+vfs.TemporarySuffix))

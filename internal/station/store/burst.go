@@ -78,10 +78,10 @@ func (s *Station) AcceptBurst(ctx context.Context, common Request, files []Burst
 	for _, file := range selected {
 		totalBytes += file.SizeBytes
 	}
-	if s.smallFileMemory.Acquire(ctx, 2*totalBytes) != nil {
+	if s.memory.smallFiles.Acquire(ctx, 2*totalBytes) != nil {
 		return false
 	}
-	defer s.smallFileMemory.Release(2 * totalBytes)
+	defer s.memory.smallFiles.Release(2 * totalBytes)
 	sources := s.readBurst(common.FS, selected, totalBytes)
 	s.storeBurst(ctx, common, selected, sources)
 	return len(sources) < len(selected)

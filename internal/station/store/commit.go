@@ -93,10 +93,10 @@ func (s *Station) storeLargeFile(a *acceptance) (*source, error) {
 
 // storeSmallFile encodes and signs the input on the calling goroutine, then joins a batch.
 func (s *Station) storeSmallFile(a *acceptance) (*source, error) {
-	if err := s.smallFileMemory.Acquire(a.ctx, a.info.Size()); err != nil {
+	if err := s.memory.smallFiles.Acquire(a.ctx, a.info.Size()); err != nil {
 		return nil, err
 	}
-	defer s.smallFileMemory.Release(a.info.Size())
+	defer s.memory.smallFiles.Release(a.info.Size())
 	var data []byte
 	if a.info.Size() < buffer.AlignmentBytes { // The pool costs more than so short an allocation.
 		data = make([]byte, a.info.Size())

@@ -68,7 +68,8 @@ func (r *sourceReader) Close() error { return r.content.Close() }
 
 func (s *Station) newProducer() *production.Producer {
 	return production.New(production.Options{
-		FS: s.options.FS, StateDirectory: s.options.Directory, CacheDirectory: s.getSpoolPath(""),
+		Memory: s.memory.contacts,
+		FS:     s.options.FS, StateDirectory: s.options.Directory, CacheDirectory: s.getSpoolPath(""),
 		Logger: s.options.Logger, Signer: s.options.Signer, MeasureCacheRoom: s.measureCacheRoom,
 		OpenPayload: func(id manifest.FileID) (production.Payload, error) {
 			if id.IsBundle() {

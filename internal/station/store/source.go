@@ -114,6 +114,7 @@ func (s *Station) createSpoolFile(suffix string) (string, *spool.Writer, error) 
 	writer, err := spool.Create(s.options.FS, s.getSpoolPath(name))
 	if err == nil {
 		writer.SetMeter(&s.writeMeter)
+		writer.SetMemory(s.memory.segments)
 	}
 	return name, writer, err
 }

@@ -121,7 +121,7 @@ type Station struct {
 	spareDiskBytes    atomic.Int64              // the last result of measureSpareDisk
 	diskReserveBytes  atomic.Int64              // the reserve that measureSpareDisk has applied
 	lockedPaths       sync.Map                  // from a path to a channel that is closed when it is unlocked
-	smallFileMemory   *semaphore.Weighted
+	memory            memoryAccounts
 	streams           *semaphore.Weighted
 	urgentStreams     *semaphore.Weighted
 	descriptors       *semaphore.Weighted
@@ -216,8 +216,7 @@ func Open(options Options) (*Station, error) {
 	s := &Station{
 		options:           options,
 		epoch:             cmp.Or(options.Epoch, fleet.GenerateEpoch()),
-		codec:             compression.NewCodec(),
-		smallFileMemory:   semaphore.NewWeighted(smallFileMemoryBytes),
+		memory:            openMemoryAccounts(),
 		streams:           semaphore.NewWeighted(maxStreamCount),
 		urgentStreams:     semaphore.NewWeighted(maxUrgentStreamCount),
 		descriptors:       newDescriptorShare(descriptorDivisor),
@@ -237,7 +236,7 @@ func Open(options Options) (*Station, error) {
 		tips:              tips.NewCache(options.FS, filepath.Join(options.Directory, tipDirectoryName), options.Now),
 	}
 	s.contactStartedAt.Store(&time.Time{})
-	s.producer = s.newProducer()
+	s.codec, s.producer = compression.NewBoundedCodec(s.memory.codec), s.newProducer()
 	s.budget, s.improvements = effort.NewBudget(s.codec.CountCoders()), s.openImprovements()
 	if err := s.loadStore(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open station store %s: %w", options.Directory, err), s.closeLogs())

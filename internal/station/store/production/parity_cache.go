@@ -72,6 +72,7 @@ func (set *paritySet) findPiece(index uint8) (position int, isFound bool) {
 type parityCache struct {
 	fileSystem vfs.FS
 	directory  string
+	memory     *buffer.Account
 	logger     *slog.Logger
 	keptBytes  atomic.Int64
 
@@ -234,6 +235,7 @@ func (c *parityCache) addPiece(set *paritySet, index uint8, isFile bool) *parity
 	default:
 		p.blocks = make([][]byte, stripeCount)
 		c.memoryBytes += sizeBytes
+		c.memory.Charge(sizeBytes)
 	}
 	position, _ := set.findPiece(index)
 	set.pieces, set.nextIndex = slices.Insert(set.pieces, position, p), max(set.nextIndex, int(index)+1)
@@ -298,6 +300,7 @@ func (c *parityCache) evictPieces(set *paritySet, pieces ...*parityPiece) {
 			continue
 		}
 		c.memoryBytes -= sizeBytes
+		c.memory.Release(sizeBytes)
 		for _, block := range p.blocks {
 			buffer.Release(block)
 		}

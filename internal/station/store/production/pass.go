@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"courier/internal/format/erasure"
 	"courier/internal/format/manifest"
@@ -42,15 +41,15 @@ const (
 
 // passResources is what the passes of a station share.
 type passResources struct {
-	passMemory, stripeMemory *semaphore.Weighted
+	passMemory, stripeMemory *buffer.Account
 	waitingCount             atomic.Int32 // for passMemory
 	encodingSlots            concurrency.Semaphore
 	encoders                 encoderCache
 }
 
-func newPassResources() *passResources {
+func newPassResources(memory Memory) *passResources {
 	return &passResources{
-		passMemory: semaphore.NewWeighted(passMemoryBytes), stripeMemory: semaphore.NewWeighted(stripeMemoryBytes),
+		passMemory: memory.passes, stripeMemory: memory.stripes,
 		encodingSlots: concurrency.NewSemaphore(maxEncodingCount),
 	}
 }
@@ -66,11 +65,15 @@ func (p *passResources) reservePass(ctx context.Context, header manifest.Header,
 		p.waitingCount.Add(1)
 		defer p.waitingCount.Add(-1)
 	}
-	if err := memory.Acquire(ctx, sizeBytes); err != nil {
+	grantedBytes, err := memory.AcquireUpTo(ctx, min(sizeBytes, minPassStripeCount*stripeBytes+runBytes), sizeBytes)
+	if err != nil {
 		return 0, nil, err
 	}
+	if grantedBytes < sizeBytes { // The next pass finds that other work has made room.
+		stripeCount = min(stripeCount, int((grantedBytes-runBytes)/stripeBytes), maxWindowStripeCount)
+	}
 	fairCount := max(maxRoundStripeCount/max(int(p.waitingCount.Load()), 1), minPassStripeCount)
-	return min(stripeCount, fairCount), func() { memory.Release(sizeBytes) }, nil
+	return min(stripeCount, fairCount), func() { memory.Release(grantedBytes) }, nil
 }
 
 // runPass reads the stripes from firstStripe to endStripe, for which the caller has reserved memory. It calls consume

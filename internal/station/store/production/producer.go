@@ -25,6 +25,7 @@ type Options struct {
 	StateDirectory, CacheDirectory string
 	Logger                         *slog.Logger
 	Signer                         manifest.Signer
+	Memory                         Memory
 	// OpenPayload opens a payload that was passed to [Producer.AddPayload].
 	OpenPayload func(manifest.FileID) (Payload, error)
 	// MeasureCacheRoom returns by how many bytes the parity cache may grow, or must shrink if negative.
@@ -51,10 +52,12 @@ func New(options Options) *Producer {
 	p := &Producer{
 		options: options,
 		disk:    diskQueue{turn: concurrency.NewSemaphore(1)},
-		passes:  newPassResources(),
+		spans:   spanMemory{account: options.Memory.spans},
+		passes:  newPassResources(options.Memory),
 		cache: parityCache{
 			fileSystem: options.FS,
 			directory:  options.CacheDirectory,
+			memory:     options.Memory.pieces,
 			logger:     options.Logger,
 			sets:       map[manifest.FileID]*paritySet{},
 		},

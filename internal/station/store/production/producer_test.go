@@ -16,6 +16,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/station/spool"
+	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
 )
 
@@ -122,6 +123,7 @@ func newTestProducer(t *testing.T, roomBytes int64, payloads ...*testPayload) *P
 	var producer *Producer
 	producer = New(Options{
 		FS: fileSystem, StateDirectory: "/", CacheDirectory: "/cache", Logger: slog.New(slog.DiscardHandler), Signer: echoSigner{},
+		Memory:           OpenMemory(buffer.NewBudget(1 << 30)),
 		OpenPayload:      func(manifest.FileID) (Payload, error) { return payloads[0], nil },
 		MeasureCacheRoom: func() int64 { return roomBytes - producer.GetCacheBytes() },
 	})
@@ -245,6 +247,21 @@ func TestWaitingRequestsShareThePassForTheirFirstPieces(t *testing.T) {
 			t.Errorf("3 requests read %d bytes, expected %d", payload.readBytes, payload.header.SizeBytes)
 		}
 	})
+}
+
+func TestPassShrinksToTheMemoryThatOtherWorkLeaves(t *testing.T) {
+	payload := newTestPayload(18_000_000, 4, manifest.DefaultBlockBytes, spool.SegmentDataBytes)
+	producer, budget := newTestProducer(t, 1<<30, payload), buffer.NewBudget(100<<20)
+	producer.passes = newPassResources(OpenMemory(budget))
+	budget.OpenAccount(0, 1<<30).Charge(90 << 20)
+	stripeCount, release, err := producer.passes.reservePass(t.Context(), payload.header, maxPassStripeCount)
+	if err != nil || stripeCount != 6 {
+		t.Fatalf("a pass has %d stripes of 1 MiB beside its run, error %v; expected 6 in 10 MiB", stripeCount, err)
+	}
+	release()
+	if err := checkRanges(producer, payload, listRanges(4, 4), nil); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestStalledLinksBoundMemoryAndBlockNoOther(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"courier/internal/format/manifest"
+	"courier/internal/storage/buffer"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 // spanMemory divides one budget among the requests of all contacts. A request never waits for another, whose link may
 // have stalled. It is safe for concurrent use.
 type spanMemory struct {
+	account *buffer.Account
+
 	mutex        sync.Mutex
 	requestCount int
 	usedBytes    int
@@ -65,6 +68,7 @@ func (a *spanAccount) reserveSpan(header manifest.Header, beforeWait func()) (si
 	a.spanCount++
 	a.usedBytes += sizeBytes
 	m.usedBytes += sizeBytes
+	m.account.Charge(int64(sizeBytes))
 	return sizeBytes
 }
 
@@ -74,6 +78,7 @@ func (a *spanAccount) resizeSpan(reservedBytes, sizeBytes int) {
 	defer a.memory.mutex.Unlock()
 	a.usedBytes += sizeBytes - reservedBytes
 	a.memory.usedBytes += sizeBytes - reservedBytes
+	a.memory.account.Release(int64(reservedBytes - sizeBytes))
 }
 
 func (a *spanAccount) releaseSpan(sizeBytes int) {
@@ -82,6 +87,7 @@ func (a *spanAccount) releaseSpan(sizeBytes int) {
 	a.spanCount--
 	a.usedBytes -= sizeBytes
 	a.memory.usedBytes -= sizeBytes
+	a.memory.account.Release(int64(sizeBytes))
 	a.released.Signal()
 }
 
