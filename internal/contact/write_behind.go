@@ -18,13 +18,20 @@ const (
 	maxWriteBehindCount = 2
 )
 
-// A writeBehind lets a store hash and copy one block while the reading goroutine receives the next. It reports an error
-// of WriteBlock at a later call.
+// A writeBehind lets a store copy one block while later ones are hashed, and the reading goroutine receives the next. It
+// reports an error of WriteBlock at a later call.
 type writeBehind struct {
-	store  piece.Writer
-	blocks chan []byte
-	worker sync.WaitGroup
-	err    atomic.Pointer[error]
+	store   piece.Writer
+	hashing piece.HashingWriter // store, or nil
+	blocks  chan *queuedBlock
+	worker  sync.WaitGroup
+	err     atomic.Pointer[error]
+}
+
+type queuedBlock struct {
+	sealed []byte
+	hash   [32]byte
+	hasher sync.WaitGroup
 }
 
 // addWriteBehind returns the writer to use for the range r of store.
@@ -36,16 +43,24 @@ func addWriteBehind(store piece.Writer, header manifest.Header, r piece.Range) p
 }
 
 func startWriteBehind(store piece.Writer) *writeBehind {
-	w := &writeBehind{store: store, blocks: make(chan []byte, maxWriteBehindCount)}
+	w := &writeBehind{store: store, blocks: make(chan *queuedBlock, maxWriteBehindCount)}
+	w.hashing, _ = store.(piece.HashingWriter)
 	w.worker.Go(func() {
-		for sealed := range w.blocks {
-			if w.getError() == nil {
-				w.err.Store(new(store.WriteBlock(sealed)))
+		for block := range w.blocks {
+			if block.hasher.Wait(); w.getError() == nil {
+				w.err.Store(new(w.storeBlock(block)))
 			}
-			buffer.Release(sealed)
+			buffer.Release(block.sealed)
 		}
 	})
 	return w
+}
+
+func (w *writeBehind) storeBlock(block *queuedBlock) error {
+	if w.hashing != nil {
+		return w.hashing.WriteHashedBlock(block.sealed, block.hash)
+	}
+	return w.store.WriteBlock(block.sealed)
 }
 
 func (w *writeBehind) getError() error {
@@ -57,7 +72,11 @@ func (w *writeBehind) getError() error {
 
 // WriteBlock implements [piece.Writer].
 func (w *writeBehind) WriteBlock(sealed []byte) error {
-	w.blocks <- append(buffer.Acquire(len(sealed))[:0], sealed...)
+	block := &queuedBlock{sealed: append(buffer.Acquire(len(sealed))[:0], sealed...)}
+	if w.hashing != nil {
+		block.hasher.Go(func() { block.hash = piece.HashBlock(block.sealed) })
+	}
+	w.blocks <- block
 	return w.getError()
 }
 

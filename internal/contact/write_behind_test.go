@@ -2,8 +2,11 @@ package contact
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
+
+	"courier/internal/format/piece"
 )
 
 var errStoreFull = errors.New("the store is full")
@@ -53,5 +56,21 @@ func TestWriteBehindKeepsTheOrderAndReportsErrors(t *testing.T) {
 		if !errors.Is(err, test.expectedErr) || !slices.Equal(store.calls, test.expectedCalls) {
 			t.Errorf("%s: calls %v and error %v, expected %v and %v", name, store.calls, err, test.expectedCalls, test.expectedErr)
 		}
+	}
+}
+
+// hashingWriter records whether each block has come with its hash.
+type hashingWriter struct{ recordingWriter }
+
+func (w *hashingWriter) WriteHashedBlock(sealed []byte, hash [32]byte) error {
+	return w.WriteBlock(fmt.Appendf(nil, "%s %t", sealed, hash == piece.HashBlock(sealed)))
+}
+
+func TestWriteBehindHashesForAStoreThatNeedsIt(t *testing.T) {
+	var store hashingWriter
+	writer := startWriteBehind(&store)
+	err := errors.Join(writer.WriteBlock([]byte("a")), writer.WriteBlock([]byte("b")), writer.Finish([]byte("signature")))
+	if expected := []string{"a true", "b true", "signature"}; err != nil || !slices.Equal(store.calls, expected) {
+		t.Errorf("calls %v and error %v, expected %v", store.calls, err, expected)
 	}
 }

@@ -40,7 +40,13 @@ type Writer interface {
 	Abort()
 }
 
-// A CancelableWriter belongs to a link that may be cut while a source still works on its next block.
+// HashingWriter is a [Writer] that needs [HashBlock] of each block, which its caller may compute on other cores.
+type HashingWriter interface {
+	// WriteHashedBlock replaces WriteBlock.
+	WriteHashedBlock(sealed []byte, hash [32]byte) error
+}
+
+// CancelableWriter belongs to a link that may be cut while a source still works on its next block.
 type CancelableWriter interface {
 	Writer
 	// Context ends when no further block is needed.

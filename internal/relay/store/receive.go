@@ -128,6 +128,11 @@ func (w *pieceWriter) openPrefix() error {
 
 // WriteBlock implements [piece.Writer].
 func (w *pieceWriter) WriteBlock(sealed []byte) error {
+	return w.WriteHashedBlock(sealed, piece.HashBlock(sealed))
+}
+
+// WriteHashedBlock implements [piece.HashingWriter].
+func (w *pieceWriter) WriteHashedBlock(sealed []byte, hash [32]byte) error {
 	if w.hasEnded || w.stripeCount == w.header.StripeCount() || len(sealed) != w.header.SealedBlockSize(w.stripeCount) {
 		return fmt.Errorf("%w %s: unexpected block of %d bytes at stripe %d", piece.ErrCorrupt, w.id, len(sealed), w.stripeCount)
 	}
@@ -135,7 +140,7 @@ func (w *pieceWriter) WriteBlock(sealed []byte) error {
 		return err
 	}
 	w.previousDigest = w.digest
-	w.digest.AddBlock(sealed)
+	w.digest.AddBlockHash(hash)
 	w.stripeCount++
 	w.queueCheckpoint()
 	return nil
