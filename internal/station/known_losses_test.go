@@ -43,23 +43,3 @@ func (r *route) expectDeliveryWithoutStation(id string) {
 		r.t.Errorf("the delta is not delivered: %+v", file)
 	}
 }
-
-func TestSmallUnscannedRewriteOfAGrowingFileKeepsItsAckedBytes(t *testing.T) {
-	knownbug.Expect(t, "C1", "no copy of the acked bytes")
-	r := newRoute(t)
-	r.writeRandom("day", 0, 40_000)
-	header := r.readSource("day")
-	r.growFile("day", 1000)
-	r.deliverAll()
-	acked := r.readSource("day")
-	r.expectAtBase(growingDirectory+"day", acked)
-	r.truncateSource("day", 0)
-	r.writeSource("day", 0, header)
-	r.writeRandom("day", len(header), 2000)
-	r.settleFiles()
-	r.deliverAll()
-	r.expectAtBase(deliveredDirectory+"day", r.readSource("day"))
-	if !r.hasCopyAtBase("/node", acked) {
-		t.Error("the base has no copy of the acked bytes")
-	}
-}

@@ -277,13 +277,18 @@ func (a *deltaAssembly) describeState(version history.Entry) basis.State {
 }
 
 func (a *deltaAssembly) applyChange(next basis.State, changed *manifest.Delta, content io.ReaderAt) error {
-	if err := a.forkBasis(); err != nil {
+	isForked, err := a.forkBasis()
+	if err != nil {
 		return err
 	}
-	return a.chain.basis.Apply(basis.Change{
+	change := basis.Change{
 		Next: next, Patches: changed.ListPatches(), KnownBytes: changed.KnownBytes, Content: content,
 		BeforeRewrite: func() { a.store.chains.hideChain(a.chain) },
-	})
+	}
+	if !isForked && a.store.chains.hasUndeliveredBytes(a.chain.basis.GetState()) {
+		change.UndoPath = a.store.layout.GetUndoLogPath(a.entry.StationName, a.chain.id)
+	}
+	return a.chain.basis.Apply(change)
 }
 
 // isRewrite reports whether the file may be other content than an edit of the basis. Stations up to release 0.3.0 send
@@ -295,14 +300,14 @@ func (a *deltaAssembly) isRewrite() bool {
 // forkBasis copies the basis to a chain of its own, unless the file is built from it, in two cases. It may have
 // acked bytes that the file lacks, after a rewrite or if a restored station continues from an earlier delta. Or the
 // file may have overtaken protected deltas that refer to it, as a replacement can.
-func (a *deltaAssembly) forkBasis() error {
+func (a *deltaAssembly) forkBasis() (isForked bool, err error) {
 	chains, state := a.store.chains, a.chain.basis.GetState()
 	forkID, isPinned := state.Entry.ID, chains.hasUndeliveredBytes(state)
 	if isPinned {
 		forkID = state.IncrementID
 	}
 	if state.Entry.SizeBytes == 0 || state.Entry.ID == a.entry.ID || forkID == a.chain.id {
-		return nil
+		return false, nil
 	}
 	isInOrder := !a.delta.IsChained || state.Entry.ID == a.delta.Previous
 	// A version without an ack may arrive again, and then needs its own content.
@@ -310,12 +315,12 @@ func (a *deltaAssembly) forkBasis() error {
 	mayHaveDependents := (!isInOrder || !isAcked) && !state.IsShared && a.isGuaranteed() && chains.getView(forkID).entry.SizeBytes == 0
 	if !mayHaveDependents && (!isPinned || isInOrder && !a.isRewrite() ||
 		!a.file.isIncrement() && chains.isPrefix(a.chain, a.file.getDeliverable().Path)) {
-		return nil
+		return false, nil
 	}
 	if _, err := a.chain.basis.Verify(a.store.lifetime); errors.Is(err, basis.ErrDamaged) {
-		return nil
+		return false, nil
 	}
-	return chains.useChain(forkID, func(fork *chain) error {
+	return true, chains.useChain(forkID, func(fork *chain) error {
 		chains.reclaimSpace(state.Entry.SizeBytes, a.chain.id)
 		return a.store.tree.ReadRegularFile(a.chain.basis.Path, func(content basis.Reader) error {
 			return fork.basis.Apply(basis.Change{Next: state, Content: content, BeforeRewrite: func() {}})

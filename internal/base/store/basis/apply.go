@@ -26,6 +26,8 @@ type Change struct {
 	Content io.ReaderAt
 	// BeforeRewrite is called before the first write, unless the change only appends.
 	BeforeRewrite func()
+	// UndoPath, unless empty, is the log that keeps the overwritten bytes.
+	UndoPath string
 }
 
 // Apply makes a change durable. It appends the new bytes, stores the rewritten ones in a redo file, commits by
@@ -68,6 +70,11 @@ func (f *File) writeChange(content vfs.File, change Change) error {
 	}
 	if next.Increment.KnownBytes == 0 { // Otherwise the hasher has just read bytes that stay as they are.
 		f.hasher = manifest.ReferenceHasher{}
+	}
+	if change.UndoPath != "" && oldBytes > 0 {
+		if err := f.saveOverwritten(content, next, change); err != nil {
+			return err
+		}
 	}
 	if len(next.rewritten) > 0 {
 		if err := f.writeRedoFile(next, change.Content); err != nil {

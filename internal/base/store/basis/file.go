@@ -64,6 +64,8 @@ type File struct {
 	isLoaded bool      // record matches the disk while the content has stamp
 	stamp    vfs.Stamp // zero if the content does not exist
 	hasher   manifest.ReferenceHasher
+	// undoOffset is that of the last record that this process has appended to the undo log, or 0.
+	undoOffset int64
 }
 
 // GetState returns the state as of the last successful load or change.

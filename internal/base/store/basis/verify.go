@@ -28,18 +28,23 @@ func (f *File) ComputeChecksum(ctx context.Context, delta *manifest.Delta) (chec
 // Verify returns the SHA-256 of the whole content. The error wraps [ErrDamaged] if that has changed.
 func (f *File) Verify(ctx context.Context) (digest [sha256.Size]byte, err error) {
 	err = f.useContent(os.O_RDONLY, func(file vfs.File) (err error) {
-		content, entry, increment := Reader{ctx, file}, &f.record.Entry, &f.record.Increment
-		digest, err = HashExtents(content, manifest.Extent{End: entry.SizeBytes})
-		if err != nil || digest == entry.SHA256 || entry.SHA256 == [sha256.Size]byte{} {
-			return err
-		}
-		checksum, checksumErr := new(manifest.ReferenceHasher).ComputeChecksum(increment, content)
-		literalDigest, err := HashExtents(content, append(increment.ListPatches(), manifest.Extent{Start: increment.KnownBytes, End: entry.SizeBytes})...)
-		if err = errors.Join(err, checksumErr); errors.Is(err, io.ErrUnexpectedEOF) || err == nil && (checksum != increment.Checksum || literalDigest != entry.SHA256) {
-			return ErrDamaged
-		}
+		digest, err = f.record.verifyContent(Reader{ctx, file})
 		return err
 	})
+	return digest, err
+}
+
+func (s *State) verifyContent(content io.ReaderAt) ([sha256.Size]byte, error) {
+	entry, increment := &s.Entry, &s.Increment
+	digest, err := HashExtents(content, manifest.Extent{End: entry.SizeBytes})
+	if err != nil || digest == entry.SHA256 || entry.SHA256 == [sha256.Size]byte{} {
+		return digest, err
+	}
+	checksum, checksumErr := new(manifest.ReferenceHasher).ComputeChecksum(increment, content)
+	literalDigest, err := HashExtents(content, append(increment.ListPatches(), manifest.Extent{Start: increment.KnownBytes, End: entry.SizeBytes})...)
+	if err = errors.Join(err, checksumErr); errors.Is(err, io.ErrUnexpectedEOF) || err == nil && (checksum != increment.Checksum || literalDigest != entry.SHA256) {
+		return digest, ErrDamaged
+	}
 	return digest, err
 }
 

@@ -46,7 +46,7 @@ func (l Layout) GetFactReplicaPath() string { return filepath.Join(l.GetStagingD
 func (l Layout) ListContentDirectories() []string {
 	return []string{
 		l.OutputDirectory, l.GetStagingDirectory(), l.GetVersionsDirectory(), l.GetUnconfirmedDirectory(), l.GetBasisDirectory(), l.JoinWorkPath(GrowingDirectoryName),
-		l.GetUploadingDirectory(), l.GetDuplicatesDirectory(),
+		l.GetUploadingDirectory(), l.GetDuplicatesDirectory(), l.GetOverwrittenDirectory(),
 	}
 }
 
@@ -114,6 +114,13 @@ func (l Layout) JoinUploadingPath(id manifest.FileID, names ...string) string {
 func (l Layout) GetBudgetPath() string { return filepath.Join(l.GetLogDirectory(), "basis-budget") }
 
 func (l Layout) GetBasisDirectory() string { return l.JoinWorkPath("basis") }
+
+func (l Layout) GetOverwrittenDirectory() string { return l.JoinWorkPath("overwritten") }
+
+// GetUndoLogPath returns the file that keeps the acked bytes that the deltas of a chain have overwritten.
+func (l Layout) GetUndoLogPath(stationName string, chainID manifest.FileID) string {
+	return filepath.Join(l.GetOverwrittenDirectory(), stationName, chainID.String()+".undo")
+}
 
 const GrowingDirectoryName = "growing"
 
