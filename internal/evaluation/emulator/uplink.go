@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -54,10 +55,10 @@ func (u *uplink) collectDeliveries(nowSeconds float64) error {
 		if e.KeepDelivered {
 			u.keptPaths[path] = true
 		} else if err == nil {
-			err = os.Remove(path)
+			collections.Go(func() error { return os.Remove(path) })
 		}
 	}
-	if err != nil {
+	if err = cmp.Or(err, collections.Wait()); err != nil {
 		return fmt.Errorf("collect deliveries: %w", err)
 	}
 	return nil
