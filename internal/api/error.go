@@ -5,6 +5,7 @@ import "errors"
 // sentinelsByCode lists the errors that keep their identity across the API.
 var sentinelsByCode = map[string]error{
 	"not_running":     ErrNotRunning,
+	"no_leader":       ErrNoLeader,
 	"quota_exceeded":  ErrQuotaExceeded,
 	"invalid_request": ErrInvalidRequest,
 	"invalid_cursor":  ErrInvalidCursor,
@@ -32,6 +33,9 @@ func MarkError(err, sentinel error) error {
 func encodeError(err error) *Error {
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, ErrNoLeader) { // It also matches ErrNotRunning.
+		return &Error{Code: "no_leader", Message: err.Error()}
 	}
 	for code, sentinel := range sentinelsByCode {
 		if errors.Is(err, sentinel) {

@@ -67,6 +67,8 @@ type Status struct {
 	RetainedBytes int64 `json:"retained_bytes,omitempty"`
 	// Instruments has the watched directories of this station, or at the base those of all stations.
 	Instruments []Instrument `json:"instruments,omitempty"`
+	// Group is set at a member of a base group.
+	Group *Group `json:"group,omitempty"`
 	// Fleet lists the other known nodes: the base, stations, then relays, each by name.
 	Fleet []Member `json:"fleet"`
 }

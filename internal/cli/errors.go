@@ -62,6 +62,8 @@ func getHint(command *cobra.Command, err error) string {
 	switch {
 	case getExitCode(err) == exitUsage:
 		return fmt.Sprintf("see '%s --help'", command.CommandPath())
+	case errors.Is(err, api.ErrNoLeader):
+		return "'courier group status' shows the members"
 	case errors.Is(err, api.ErrNotRunning):
 		return "start the node with 'courier run', or check --node-directory"
 	default:

@@ -10,9 +10,15 @@ import (
 	"courier/internal/identity"
 )
 
-// chownEnrollment gives the files that root's enrollment has written to the owner of the node directory. That user
-// controls the directory, so no link may lead out of it.
+// chownEnrollment is chownToNode for the files of an enrollment.
 func chownEnrollment(directory string) error {
+	pushes, err := fs.Glob(os.DirFS(directory), "desired/*")
+	return errors.Join(err, chownToNode(directory, append(pushes, "desired", config.FileName, identity.FileName)...))
+}
+
+// chownToNode gives the files with these relative names, which root has written, to the owner of the node directory. That user
+// controls the directory, so no link may lead out of it.
+func chownToNode(directory string, names ...string) error {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return err
@@ -23,10 +29,9 @@ func chownEnrollment(directory string) error {
 		return err
 	}
 	owner := info.Sys().(*syscall.Stat_t)
-	pushes, err := fs.Glob(root.FS(), "desired/*")
-	for _, name := range append(pushes, "desired", config.FileName, identity.FileName) {
+	for _, name := range names {
 		file, openErr := root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-		if openErr != nil { // It is missing, or a link that the enrollment has not written.
+		if openErr != nil { // It is missing, or a link that root has not written.
 			continue
 		}
 		if info, statErr := file.Stat(); statErr == nil && info.Sys().(*syscall.Stat_t).Uid == 0 && (info.IsDir() || info.Sys().(*syscall.Stat_t).Nlink == 1) {

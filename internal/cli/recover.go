@@ -29,7 +29,7 @@ a round trip, so repeat the command until it prints "done". It deletes no file.
 It explains each step and asks before it takes it. Without a terminal, it takes only the
 steps that --approve names:
 
-  stopped node     new-key, salvage, new-store, replace-store
+  stopped node     new-key, salvage, new-store, replace-store, leave-group
   running station  reissue, expire
   running base     resume, resend, accept-versions, accept-history
 

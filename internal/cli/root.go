@@ -51,6 +51,7 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		newLegsCommand(),
 		newConfirmCommand(),
 		newBackupCommand(),
+		newGroupCommand(),
 		newAckCommand(),
 	)
 	addCommandGroup(root, "Manage the fleet:",

@@ -13,7 +13,7 @@ import (
 // storeDirectories are the directories of a station's store, with the patterns of the subdirectories that a node or
 // recover creates in each. Each may be a link to a disk that has other data too.
 var storeDirectories = map[string][]string{
-	"store":               {"station", "relay", "base", "gossip", "push", "push-mirror", "logs", "contacts", "links", "replaced-*"},
+	"store":               {"station", "relay", "base", "gossip", "push", "push-mirror", "logs", "contacts", "links", "group", "replaced-*"},
 	"store/station":       {"spool", "tips", "basis"},
 	"store/station/spool": nil,
 }

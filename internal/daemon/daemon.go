@@ -66,6 +66,8 @@ type daemon struct {
 	hasStarted bool
 	// resumeWatchdog is the result of suspendWatchdog.
 	resumeWatchdog func()
+	// member is set while the base runs for one term of its group. It then owns the API, the page and the work directory's lock.
+	member *groupMember
 	monitoring
 }
 
@@ -84,7 +86,7 @@ func Run(ctx context.Context, options Options) error {
 	pushState := push.LoadState(options.FS, options.Directory)
 	if options.ApplyFlags == nil {
 		d := &daemon{Options: options, identity: self, resumeWatchdog: func() {}}
-		return errors.Join(d.serve(ctx, pushState), pushState.AcceptSettings())
+		return errors.Join(d.serveNode(ctx, pushState), pushState.AcceptSettings())
 	}
 
 	pushState.SetLauncher(options.Launcher)
@@ -122,7 +124,7 @@ func (d *daemon) serveWithTrial(ctx context.Context, pushState *push.StateFile) 
 		return err
 	}
 	if d.Logger, err = d.ApplyFlags(&d.Config); err == nil {
-		err = d.serve(ctx, pushState)
+		err = d.serveNode(ctx, pushState)
 	}
 	switch {
 	case err == nil || d.hasStarted:
@@ -134,13 +136,19 @@ func (d *daemon) serveWithTrial(ctx context.Context, pushState *push.StateFile) 
 	return err
 }
 
-// serve opens the node, and runs it until ctx ends or a service fails.
-func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err error) {
-	options := role.Options{Directory: d.Directory, Identity: d.identity, Config: d.Config, FS: d.FS, Clock: d.Clock, Logger: d.Logger}
-	options.IsOnTrial, options.BundlingPolicy = pushState.HasBinaryTrial, d.BundlingPolicy
+func (d *daemon) buildRoleOptions() role.Options {
+	options := role.Options{Directory: d.Directory, Identity: d.identity, Config: d.Config, FS: d.FS, Clock: d.Clock, Logger: d.Logger, BundlingPolicy: d.BundlingPolicy}
 	if d.Host != nil {
 		options.HookSubstitute = d.Host.RunHook
-	} else if d.identity.Role == fleet.RoleBase {
+	}
+	return options
+}
+
+// serve opens the node, and runs it until ctx ends or a service fails.
+func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err error) {
+	options := d.buildRoleOptions()
+	options.IsOnTrial = pushState.HasBinaryTrial
+	if d.Host == nil && d.member == nil && d.identity.Role == fleet.RoleBase {
 		unlock, err := LockWorkDirectory(d.Directory, d.Config)
 		if err != nil {
 			return err
@@ -172,6 +180,11 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 
 	d.openLinks()
 	defer d.links.set.Save()
+	if d.member != nil {
+		if err := d.member.takeOverContacts(d); err != nil {
+			return err
+		}
+	}
 	d.transport, err = d.listenForPeers()
 	if err != nil {
 		return err
@@ -192,6 +205,9 @@ func (d *daemon) runServices(ctx context.Context) error {
 	api.SignalReadyEndpoint.Handle(server, d.signalReady)
 	d.pushes.RegisterEndpoints(server)
 	api.ConnectLinkEndpoint.Handle(server, d.connectLink)
+	ctx, restart := context.WithCancelCause(ctx)
+	defer restart(nil)
+	d.registerGroupEndpoints(server, restart)
 	group, ctx := errgroup.WithContext(ctx)
 	d.prepareMonitoring()
 	group.Go(func() error { d.runMonitoring(ctx); return nil })
@@ -211,16 +227,24 @@ func (d *daemon) runServices(ctx context.Context) error {
 	}
 	group.Go(func() error { d.transport.Run(ctx); return nil })
 	group.Go(func() error { d.runLinks(ctx); return nil })
-	group.Go(func() error {
-		switch {
-		case d.Control != nil:
-			return d.Control(ctx, d)
-		case d.Host != nil:
-			return d.Host.ServeAPI(ctx, server.GetHandler())
-		default:
-			return serveDespiteFullDisk(ctx, d.Logger, func() error { return server.Serve(ctx, d.Directory) })
-		}
-	})
+	group.Go(func() error { return d.serveAPI(ctx, server) })
 	d.Logger.Info("node started", "name", d.identity.Name, "role", d.identity.Role, "listen_address", d.transport.Address())
-	return group.Wait()
+	if err := group.Wait(); err != nil || !errors.Is(context.Cause(ctx), push.ErrRestart) {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+func (d *daemon) serveAPI(ctx context.Context, server *api.Server) error {
+	switch {
+	case d.member != nil:
+		d.member.publishBase(ctx, d, server.GetHandler())
+		return nil
+	case d.Control != nil:
+		return d.Control(ctx, d)
+	case d.Host != nil:
+		return d.Host.ServeAPI(ctx, server.GetHandler())
+	default:
+		return serveDespiteFullDisk(ctx, d.Logger, func() error { return server.Serve(ctx, d.Directory) })
+	}
 }

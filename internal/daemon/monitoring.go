@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,11 +47,17 @@ func (d *daemon) prepareMonitoring() {
 func (d *daemon) runMonitoring(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { d.monitor.Run(ctx) })
-	group.Go(func() { d.notifySystemd(ctx) })
+	if d.member == nil {
+		group.Go(func() { d.notifySystemd(ctx) })
+	}
 	if d.Config.StatusListen != "" {
-		group.Go(func() { d.serveStatusPage(ctx) })
+		group.Go(func() { d.serveStatusPage(ctx, d.newPageHandler()) })
 	}
 	group.Wait()
+}
+
+func (d *daemon) newPageHandler() http.Handler {
+	return statuspage.NewHandler(d, d.getDriver(), d.Config.StatusListen)
 }
 
 func (d *daemon) bindStatusPage() {
@@ -64,10 +71,10 @@ func (d *daemon) bindStatusPage() {
 
 // serveStatusPage retries instead of failing: a vehicle's Wi-Fi address may appear after the node
 // has started, and the node must carry data without it.
-func (d *daemon) serveStatusPage(ctx context.Context) {
+func (d *daemon) serveStatusPage(ctx context.Context, handler http.Handler) {
 	for {
 		if listener := d.statusPage.Load().listener; listener != nil {
-			if err := api.ServeHTTP(ctx, listener, statuspage.NewHandler(d, d.getDriver(), d.Config.StatusListen)); err != nil {
+			if err := api.ServeHTTP(ctx, listener, handler); err != nil {
 				d.Logger.Warn("status page stopped", "error", err)
 			}
 		}

@@ -23,6 +23,9 @@ func (d *daemon) getStoreStatus() api.Status {
 	d.addLinkStatus(&status)
 	d.addStatusPage(&status)
 	d.pushes.AddStatus(&status)
+	if d.member != nil {
+		d.member.addGroupStatus(&status)
+	}
 	if d.unflushedDisk != "" {
 		status.AddWarning("disk_not_flushed", "the USB disk %s reports no write cache, so Linux never flushes it, and a power cut can lose "+
 			"confirmed data if it has one; see \"USB disks\" in docs/deployment.md", d.unflushedDisk)

@@ -15,6 +15,7 @@ import (
 const (
 	blockCertificate      = "CERTIFICATE"
 	blockNodePrivateKey   = "COURIER NODE PRIVATE KEY V1"
+	blockMemberPrivateKey = "COURIER MEMBER PRIVATE KEY V1"
 	blockFleetPrivateKey  = "COURIER FLEET PRIVATE KEY V1"
 	blockFleetPublicKey   = "COURIER FLEET PUBLIC KEY V1"
 	blockBasePrivateKey   = "COURIER BASE PRIVATE KEY V1"

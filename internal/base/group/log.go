@@ -122,6 +122,26 @@ func (l *Log) Apply(change LogChange) {
 	l.Entries = append(l.Entries, change.Entries...)
 }
 
+// ListMembers returns the members after the last entry, which may not be committed.
+func (l *Log) ListMembers() Members {
+	end := l.Base
+	for _, entry := range l.Entries {
+		_, _ = end.applyEntry(entry) // [NewReplica] reports a malformed one.
+	}
+	return end.Members
+}
+
+// ListCommands returns the commands of all entries, committed or not.
+func (l *Log) ListCommands() (commands []Command) {
+	var end Snapshot
+	for _, entry := range l.Entries {
+		if isCommand, _ := end.applyEntry(entry); isCommand {
+			commands = append(commands, Command{entry.GetIndex(), entry.GetData()})
+		}
+	}
+	return commands
+}
+
 // GetEnd returns the position of the last entry.
 func (l *Log) GetEnd() Position {
 	index := l.Base.Index + uint64(len(l.Entries))

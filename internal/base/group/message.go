@@ -13,6 +13,8 @@ import (
 type Message struct {
 	From, To MemberID
 	Body     []byte
+	// IsHeartbeat marks an outgoing heartbeat or its answer. A host that waits for its disk repeats the latest ones.
+	IsHeartbeat bool
 }
 
 // The first byte of a body is its type.
@@ -34,7 +36,8 @@ func (r *Replica) sendRaftMessage(message *raftpb.Message) error {
 	if err != nil {
 		return fmt.Errorf("encode a %s: %w", message.GetType(), err)
 	}
-	r.sendBody(MemberID(message.GetTo()), body)
+	isHeartbeat := message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgHeartbeatResp
+	r.output.Messages = append(r.output.Messages, Message{r.options.ID, MemberID(message.GetTo()), body, isHeartbeat})
 	return nil
 }
 

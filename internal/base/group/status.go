@@ -26,6 +26,8 @@ type Status struct {
 	LeadingTerm uint64
 	// AppliedTerm is the term of the newest entry that this member knows to be committed.
 	AppliedTerm uint64
+	// HasCurrentCommit reports that AppliedTerm is the newest term that this member knows.
+	HasCurrentCommit bool
 	// ReleaseIndex is the last command whose content every member has reported. The host must be able to send later content.
 	ReleaseIndex uint64
 	Members      []MemberStatus
@@ -46,6 +48,7 @@ func (r *Replica) ReportProgress(progress Progress) { r.progress = progress }
 // GetStatus returns the status as of the last [Replica.Flush].
 func (r *Replica) GetStatus() Status {
 	status := Status{Leader: r.leader, LeadingTerm: r.leadingTerm, AppliedTerm: r.applied.Term, ReleaseIndex: r.applied.CommandIndex}
+	status.HasCurrentCommit = r.applied.Term == r.log.Term
 	for _, member := range r.applied.Members {
 		completeIndex := r.getReport(member.ID).completeIndex
 		status.Members = append(status.Members, MemberStatus{member, r.isCaughtUp(member.ID), completeIndex})

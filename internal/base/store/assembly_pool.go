@@ -158,6 +158,9 @@ func (s *Store) runAssembly(file *stagedFile) {
 			return
 		}
 	}
+	if err == nil {
+		err = s.copyAhead(file)
+	}
 	s.finishAssembly(file, err)
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 	"strings"
@@ -42,7 +43,7 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	s.journal = journal
-	if err := s.probeHolePunching(); err != nil {
+	if err := cmp.Or(s.replayGroupIntents(intents), s.probeHolePunching()); err != nil {
 		return err
 	}
 	if recovery.DamagedBytes > 0 {

@@ -186,7 +186,7 @@ func Open(options Options) (*Store, error) {
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.tree = tree.New(s.lifetime, s.fs, s.layout, options.FileMode)
 	s.deliveries = delivery.New(s.lifetime, delivery.Options{
-		FS: s.fs, Layout: s.layout, Tree: s.tree, Staging: deliverer{s},
+		FS: s.fs, Layout: s.layout, Tree: s.tree, Staging: s.newStaging(),
 		CompareRuns: options.CompareRuns, Restore: options.Restore, GetRestoredAt: options.GetRestoredAt, Logger: options.Logger,
 	})
 	s.notifier = upload.New(s.lifetime, upload.Options{

@@ -31,6 +31,7 @@ const (
 	StepSalvage        Step = "salvage"
 	StepNewStore       Step = "new-store"
 	StepReplaceStore   Step = "replace-store"
+	StepLeaveGroup     Step = "leave-group"
 	StepReissue        Step = "reissue"
 	StepExpire         Step = "expire"
 	StepResume         Step = "resume"
@@ -41,7 +42,7 @@ const (
 
 // Steps lists every [Step].
 var Steps = []Step{
-	StepNewKey, StepSalvage, StepNewStore, StepReplaceStore, StepReissue, StepExpire, StepResume, StepResend, StepAcceptVersions, StepAcceptHistory,
+	StepNewKey, StepSalvage, StepNewStore, StepReplaceStore, StepLeaveGroup, StepReissue, StepExpire, StepResume, StepResend, StepAcceptVersions, StepAcceptHistory,
 }
 
 // ErrUnfinished reports that a step lacks approval, or that the node waits for a contact or a repair.
@@ -106,6 +107,9 @@ func (r *recovery) recoverRunningNode(ctx context.Context) (err error) {
 	switch {
 	case r.hasWarning("store_missing"):
 		r.deferWork("mount the node's disk; if it has failed, stop the node, mount a new one and repeat this command")
+		return ErrUnfinished
+	case r.hasWarning("group_no_quorum") || r.hasWarning("group_removed"):
+		r.deferWork("start or repair the other members; if a majority is gone for good, stop this one and repeat this command")
 		return ErrUnfinished
 	case r.hasWarning("delivery_blocked"):
 		r.deferWork("mount, empty or repair the output disk; if it is new, stop the node and repeat this command")

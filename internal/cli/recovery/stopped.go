@@ -67,6 +67,11 @@ func (r *recovery) recoverStoppedNode() error {
 			"and 'courier config show NAME' at the base prints another node's last settings", config.FileName)
 		return ErrUnfinished
 	}
+	if self.Role == fleet.RoleBase {
+		if isMember, err := r.recoverMember(settings); isMember || err != nil {
+			return err
+		}
+	}
 	if err := r.prepareRestoredStore(self.Role, settings); err != nil {
 		return err
 	}

@@ -17,6 +17,11 @@ const (
 	maxReplicaCount                    = 16
 )
 
+// LocateReplicaList returns the file of [Lineage.RetireReplicas], which has paths of one machine.
+func LocateReplicaList(storeDirectory string) string {
+	return filepath.Join(storeDirectory, replicaListName)
+}
+
 // RetireReplicas records in storeDirectory that its other replica is in replicaDirectory, and turns those in
 // earlier such directories into copies. A backup whose settings name one of them then counts as restored.
 // A directory that is not mounted stays listed for the next call.
@@ -29,7 +34,7 @@ func (l *Lineage) RetireReplicas(storeDirectory, replicaDirectory string) error 
 		current = resolved
 	}
 	var listed []string
-	listPath := filepath.Join(storeDirectory, replicaListName)
+	listPath := LocateReplicaList(storeDirectory)
 	// The list of a copy names the replica of its original, which may be in use.
 	if body, isOriginal, _ := replicaListFormat.ReadOriginal(l.fileSystem, listPath); isOriginal {
 		listed = wire.ReadBoundedList(wire.NewDecoder(body), maxReplicaCount, (*wire.Decoder).ReadString)

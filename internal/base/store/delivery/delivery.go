@@ -22,6 +22,8 @@ const (
 
 	filesPerRenamer = 64
 	maxRenamerCount = 4
+	// In a base group, the renames that wait at the same time share one commit.
+	maxGroupRenamerCount = 8192
 )
 
 // A Delivery is one verified file and the plan for it.
@@ -100,7 +102,11 @@ func (r *Registry) PublishBatch(batch []*Delivery) {
 	runStep(func(*Delivery) error { return directoryErr })
 
 	// The kernel renames one file at a time, but the checks and the lookups of the paths can overlap.
-	concurrency.RunEach(maxRenamerCount, slices.Collect(slices.Chunk(batch, filesPerRenamer)), func(run []*Delivery) error {
+	renamerCount, runLength := maxRenamerCount, filesPerRenamer
+	if _, isGroup := r.fs.(vfs.Replicated); isGroup {
+		renamerCount, runLength = maxGroupRenamerCount, 1
+	}
+	concurrency.RunEach(renamerCount, slices.Collect(slices.Chunk(batch, runLength)), func(run []*Delivery) error {
 		vfs.ShareParents(r.tree.Confined, func(confined vfs.Tree) {
 			for _, d := range run {
 				if d.Err == nil {

@@ -46,9 +46,15 @@ func (l Layout) GetFactReplicaPath() string { return filepath.Join(l.GetStagingD
 func (l Layout) ListContentDirectories() []string {
 	return []string{
 		l.OutputDirectory, l.GetStagingDirectory(), l.GetVersionsDirectory(), l.GetUnconfirmedDirectory(), l.GetBasisDirectory(), l.JoinWorkPath(GrowingDirectoryName),
-		l.GetUploadingDirectory(), l.GetDuplicatesDirectory(), l.GetOverwrittenDirectory(),
+		l.GetUploadingDirectory(), l.GetDuplicatesDirectory(), l.GetOverwrittenDirectory(), l.GetGroupDirectory(), l.GetSetAsideDirectory(),
 	}
 }
+
+// GetGroupDirectory returns where a member of a base group keeps the content that it has yet to apply or that others lack.
+func (l Layout) GetGroupDirectory() string { return l.JoinWorkPath("group") }
+
+// GetSetAsideDirectory returns where a member of a base group moves what is in the way of the leader's files.
+func (l Layout) GetSetAsideDirectory() string { return l.JoinWorkPath("set-aside") }
 
 // ListAckedDirectories returns the directories that have acked bytes or the intent of a delivery, and last the one with the delivery log.
 func (l Layout) ListAckedDirectories() []string {

@@ -1,0 +1,90 @@
+package member
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"courier/internal/api"
+)
+
+// GetStatus returns this member's view of its group.
+func (m *Member) GetStatus() api.Group {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	status := api.Group{Self: m.options.Key.Name, Members: []api.GroupMember{}}
+	var newest report
+	reports := make([]report, len(m.view.Members))
+	for index, member := range m.view.Members {
+		described := api.GroupMember{Name: member.Name, Address: member.Address, IsVoter: member.IsVoter, IsCaughtUp: member.IsCaughtUp}
+		if p := m.peers[member.ID]; member.ID == m.id {
+			reports[index], described.IsReachable = m.describeSelf(0), true
+		} else if p != nil {
+			if reports[index], described.IsReachable = p.lastReport, p.report != nil; p.err != nil {
+				reports[index].Error = p.err.Error()
+			}
+		}
+		r := reports[index]
+		described.IsCaughtUp = described.IsCaughtUp && described.IsReachable && r.Error == "" && !r.IsCopying
+		described.Version, described.IsCopying, described.PinnedBytes, described.Error = r.Version, r.IsCopying, r.PinnedBytes, r.Error
+		newest.CompleteIndex, newest.FileCount = max(newest.CompleteIndex, r.CompleteIndex), max(newest.FileCount, r.FileCount)
+		if member.ID == m.view.Leader {
+			status.Leader = member.Name
+		}
+		status.Members = append(status.Members, described)
+	}
+	for index, r := range reports {
+		status.Members[index].LagCommands, status.Members[index].LackingFiles = newest.CompleteIndex-r.CompleteIndex, newest.FileCount-r.FileCount
+	}
+	status.IsMember = m.view.hasMember(m.id)
+	for _, p := range m.peers {
+		if p.report != nil && p.report.IsLeader && !p.report.ListsPeer {
+			status.IsMember, status.Leader = false, p.Name
+		}
+	}
+	return status
+}
+
+// AddWarnings adds the warnings about status.Group.
+func AddWarnings(status *api.Status) {
+	g := status.Group
+	var voterCount int
+	var unreachable []string
+	for _, member := range g.Members {
+		if member.IsVoter {
+			voterCount++
+		}
+		if !member.IsReachable {
+			unreachable = append(unreachable, member.Name)
+		}
+	}
+	switch {
+	case !g.IsMember && g.Leader != "":
+		status.AddFault("group_removed", "%s is no member of the base group that %s leads; stop it and delete its keys", g.Self, g.Leader)
+		return
+	case len(g.Members) == 0:
+		status.AddFault("group_no_quorum", "%s refuses contacts until the base group has reached it; check that the other members run and can dial its group_listen", g.Self)
+	case g.Leader == "":
+		status.AddFault("group_no_quorum", "the base group has no leader, so %s refuses contacts: %s; start the other members, or see \"A lost quorum\" in docs/group.md",
+			g.Self, describeQuorum(unreachable, voterCount))
+	case voterCount == 2:
+		status.AddWarning("group_two_voters", "a base group with two voters stops if either fails; add a third with 'courier group add'")
+	}
+	for _, member := range g.Members {
+		switch {
+		case !member.IsReachable:
+			status.AddWarning("group_member_unreachable", "member %s at %s is unreachable and lacks %d files: %s", member.Name, member.Address, member.LackingFiles, member.Error)
+		case member.Error != "":
+			status.AddWarning("group_member_failed", "member %s lacks %d files: %s", member.Name, member.LackingFiles, member.Error)
+		case !member.IsCaughtUp && g.Leader != "":
+			status.AddWarning("group_member_behind", "member %s is catching up, and lacks %d files", member.Name, member.LackingFiles)
+		}
+	}
+}
+
+func describeQuorum(unreachable []string, voterCount int) string {
+	if len(unreachable) == 0 {
+		return "an election is under way"
+	}
+	return fmt.Sprintf("it needs %d of %d voters, and cannot reach %s", voterCount/2+1, voterCount, strings.Join(slices.Sorted(slices.Values(unreachable)), ", "))
+}

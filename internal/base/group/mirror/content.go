@@ -1,0 +1,373 @@
+package mirror
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"courier/internal/base/group"
+	"courier/internal/format/wire"
+	"courier/internal/storage/concurrency"
+	"courier/internal/storage/vfs"
+)
+
+// A member has the content of a command once its segment has its final name. The staged files and the blobs of the
+// segment are durable by then, so a staged file that is absent later has been delivered.
+
+// blobFetchCount blobs of one segment are fetched at once.
+const blobFetchCount = 8
+
+var (
+	// errReleased reports content that the other members no longer keep.
+	errReleased = errors.New("the other members have released the content")
+	// ErrDamagedContent reports that a member has sent other bytes than a command describes.
+	ErrDamagedContent = errors.New("the content fails its checksum")
+)
+
+// A missingContent reports that no peer has sent some content.
+type missingContent struct {
+	// completeIndex is the highest of the peers that have denied having it, or sent damaged bytes.
+	completeIndex uint64
+	cause         error
+}
+
+func (e missingContent) Error() string   { return fmt.Sprintf("%v: %v", errNoSource, e.cause) }
+func (e missingContent) Unwrap() []error { return []error{errNoSource, e.cause} }
+
+// FetchContent durably stores the content of a [group.ContentRequest].
+func (m *Mirror) FetchContent(ctx context.Context, description []byte) error {
+	c, err := decodeCommand(description)
+	if err != nil {
+		return err
+	} else if c.kind == commandBarrier {
+		return m.fetchBlob(ctx, blob{c.id, c.sizeBytes, c.body}, 0o600, time.Time{})
+	}
+	return m.stageSegment(ctx, c, 0)
+}
+
+// IsCopyAhead reports whether description is that of a large file, for which no other command waits.
+func IsCopyAhead(description []byte) bool { return commandKind(description[0]) == commandBarrier }
+
+// ReportDamage tells the leader that [Mirror.FetchContent] has failed with [ErrDamagedContent].
+func (m *Mirror) ReportDamage(ctx context.Context, leader group.MemberID, description []byte) {
+	// The leader repeats its request, and so this report.
+	_ = m.useResponse(ctx, leader, append([]byte{requestVerification}, description...), func(*response) error { return nil })
+}
+
+// verifyContent ends the leader's term if the content of a command that it waits for is damaged. The next one pulls the files again.
+func (m *Mirror) verifyContent(ctx context.Context, description []byte) error {
+	c, err := decodeCommand(description)
+	if err != nil {
+		return err
+	}
+	blobs, isIntact := []blob{{c.id, c.sizeBytes, c.body}}, true
+	if c.kind == commandSegment {
+		encoded, _ := m.readSegment(c.id)
+		operations, _ := m.layout.decodeOperations(encoded)
+		blobs, isIntact = nil, c.describesSegment(encoded)
+		for _, o := range operations {
+			if o.hasBlob() {
+				blobs = append(blobs, o.getBlob())
+			}
+		}
+	}
+	for _, b := range blobs {
+		digest, _ := hashPath(ctx, m.fs, m.layout.locateContent(b.id, blobSuffix))
+		isIntact = isIntact && bytes.Equal(digest, b.digest)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if w, isAwaited := m.waiters[c.id]; isAwaited && !isIntact && ctx.Err() == nil {
+		w.endTerm(fmt.Errorf("command %s in %s: %w", c.id, m.layout.getContentDirectory(), ErrDamagedContent))
+	}
+	return nil
+}
+
+// loadSegment returns the operations of a command, whose content the member then has.
+func (m *Mirror) loadSegment(ctx context.Context, c command, index uint64) ([]*operation, error) {
+	if err := m.stageSegment(ctx, c, index); err != nil {
+		return nil, err
+	}
+	encoded, err := m.readSegment(c.id)
+	if isAbsent(err) || vfs.IsUnreadable(err) || err == nil && !c.describesSegment(encoded) {
+		return nil, fmt.Errorf("%w: segment %s is damaged", errReleased, c.id) // Staging it again could repeat a delivery.
+	} else if err != nil {
+		return nil, err
+	}
+	return m.layout.decodeOperations(encoded)
+}
+
+func (m *Mirror) readSegment(id serial) ([]byte, error) {
+	file, err := m.fs.OpenFile(m.layout.locateContent(id, segmentSuffix), os.O_RDONLY, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	sizeBytes, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	encoded := make([]byte, sizeBytes)
+	_, err = io.ReadFull(io.NewSectionReader(file, 0, sizeBytes), encoded)
+	return encoded, err
+}
+
+func describeSegment(id serial, encoded []byte) command {
+	return command{commandSegment, id, int64(len(encoded)), wire.AppendUint64(nil, xxhash.Sum64(encoded))}
+}
+
+func (c *command) describesSegment(encoded []byte) bool {
+	return bytes.Equal(describeSegment(c.id, encoded).body, c.body)
+}
+
+// stageSegment does nothing if the member has the content of c, or has applied c. index is 0 before the commit.
+func (m *Mirror) stageSegment(ctx context.Context, c command, index uint64) error {
+	_, err, _ := m.fetches.Do(c.id.String(), func() (any, error) {
+		m.mutex.Lock()
+		isNeeded := m.contents.segments[c.id] == nil && c.id.isAfter(m.durable.last)
+		m.mutex.Unlock()
+		if isNeeded {
+			if err := m.fetchSegment(ctx, c); err != nil {
+				return nil, err
+			}
+		}
+		return nil, m.syncSegment(c.id)
+	})
+	if missing, isMissing := errors.AsType[missingContent](err); isMissing && index > 0 && missing.completeIndex >= index {
+		return errReleased
+	}
+	return err
+}
+
+func (m *Mirror) fetchSegment(ctx context.Context, c command) error {
+	encoded := make([]byte, c.sizeBytes)
+	if err := m.fetchFile(ctx, c.id, segmentSuffix, func(source io.Reader) error {
+		if _, err := io.ReadFull(source, encoded); err != nil || c.describesSegment(encoded) {
+			return err
+		}
+		return ErrDamagedContent
+	}); err != nil {
+		return err
+	}
+	operations, err := m.layout.decodeOperations(encoded)
+	if err != nil {
+		return err
+	}
+	var withBlob, packed []*operation
+	for _, o := range operations {
+		if o.hasBlob() {
+			withBlob = append(withBlob, o)
+		} else if m.layout.isDelivery(o) {
+			packed = append(packed, o)
+		}
+	}
+	defer m.holdBlobs(withBlob...)()
+	err = runConcurrently(func() error {
+		return cmp.Or(concurrency.RunEach(blobFetchCount, withBlob, func(o *operation) error { return m.stageBlob(ctx, o) })...)
+	}, func() error { return m.stagePacked(packed) })
+	if err == nil {
+		err = m.saveSegment(c.id, encoded, operations)
+	}
+	if err != nil {
+		m.removeStaged(m.layout.listStaged(operations))
+	}
+	return err
+}
+
+// stagePacked writes some files before it syncs any, so that they share the commits of the file system's journal.
+func (m *Mirror) stagePacked(operations []*operation) error {
+	for chunk := range slices.Chunk(operations, 4*vfs.MaxConcurrentSyncs) {
+		files := make([]vfs.File, len(chunk))
+		err := cmp.Or(concurrency.RunEach(renamerCount, listIndexes(chunk), func(position int) (err error) {
+			o := chunk[position]
+			files[position], err = m.writeFile(m.layout.locateContent(o.content, stagedSuffix), bytes.NewReader(o.data), int64(len(o.data)), o.mode, o.modTime)
+			return err
+		})...)
+		if err := cmp.Or(syncAndClose(files), err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func listIndexes[T any](items []T) []int {
+	indexes := make([]int, len(items))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
+}
+
+// syncAndClose skips nil.
+func syncAndClose(files []vfs.File) error {
+	files = slices.DeleteFunc(slices.Clone(files), func(file vfs.File) bool { return file == nil })
+	for _, file := range files {
+		_ = file.StartWriteback(0, 0) // The fsync reports any error.
+	}
+	return cmp.Or(concurrency.RunEach(vfs.MaxConcurrentSyncs, files, func(file vfs.File) error { return errors.Join(file.Sync(), file.Close()) })...)
+}
+
+func (m *Mirror) stageBlob(ctx context.Context, o *operation) error {
+	path, stagedPath := m.layout.locateContent(o.content, blobSuffix), m.layout.locateContent(o.content, stagedSuffix)
+	if err := m.fetchBlob(ctx, o.getBlob(), o.mode, o.modTime); err != nil || !m.layout.isDelivery(o) {
+		return err
+	}
+	if info, err := m.fs.Lstat(path); err != nil || info.Mode() != o.mode || !info.ModTime().Equal(o.modTime) { // It was copied ahead.
+		file, err := m.fs.OpenFile(path, os.O_RDONLY, 0)
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(m.setAttributes(path, o.mode, o.modTime), file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(vfs.RemoveIfExists(m.fs, stagedPath), m.linkOrCopy(path, stagedPath))
+}
+
+// linkOrCopy gives the file at sourcePath a second name, or a synced copy on a file system without hard links.
+func (m *Mirror) linkOrCopy(sourcePath, path string) error {
+	if m.fs.Link(sourcePath, path) == nil {
+		return nil
+	}
+	_, err := m.copyFile(sourcePath, path)
+	return err
+}
+
+// copyFile returns the SHA-256 of a synced copy.
+func (m *Mirror) copyFile(sourcePath, path string) ([]byte, error) {
+	source, err := m.fs.OpenFile(sourcePath, os.O_RDONLY, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	info, err := source.Stat()
+	if err != nil {
+		return nil, err
+	}
+	digest := sha256.New()
+	file, err := m.writeFile(path, io.TeeReader(io.NewSectionReader(source, 0, info.Size()), digest), info.Size(), info.Mode().Perm(), info.ModTime())
+	if err != nil {
+		return nil, err
+	}
+	return digest.Sum(nil), errors.Join(file.Sync(), file.Close())
+}
+
+// fetchBlob does nothing if the member has b.
+func (m *Mirror) fetchBlob(ctx context.Context, b blob, mode os.FileMode, modTime time.Time) error {
+	_, err, _ := m.fetches.Do(b.id.String(), func() (any, error) {
+		if m.renewBlob(b.id) {
+			return nil, nil
+		}
+		path := m.layout.locateContent(b.id, blobSuffix)
+		err := m.fetchFile(ctx, b.id, blobSuffix, func(source io.Reader) error {
+			digest := sha256.New()
+			file, err := m.writeFile(path, io.TeeReader(source, digest), b.sizeBytes, mode, modTime)
+			if err != nil {
+				return err
+			}
+			if err = errors.Join(file.Sync(), file.Close()); err == nil && !bytes.Equal(digest.Sum(nil), b.digest) {
+				err = ErrDamagedContent
+			}
+			if err != nil {
+				return errors.Join(err, m.fs.Remove(path))
+			}
+			return nil
+		})
+		if err == nil {
+			m.addBlob(b.id)
+		}
+		return nil, err
+	})
+	return err
+}
+
+// fetchFile tries the peers, the leader first, until receive succeeds for a file of their content directories or this member's disk fails.
+func (m *Mirror) fetchFile(ctx context.Context, id serial, suffix string, receive func(io.Reader) error) error {
+	peers := m.options.Peers.ListPeers()
+	slices.SortStableFunc(peers, func(a, b Peer) int { return compareBools(b.IsLeader, a.IsLeader) })
+	missing := missingContent{cause: errors.New("no other member is reachable")}
+	for _, peer := range peers {
+		err := m.useResponse(ctx, peer.ID, append(appendSerial([]byte{requestContent}, id), suffix...), func(r *response) error {
+			if r.readSize() < 0 {
+				return cmp.Or(r.err, errReleased)
+			}
+			return receive(r)
+		})
+		if errors.Is(err, errReleased) || errors.Is(err, ErrDamagedContent) {
+			missing.completeIndex = max(missing.completeIndex, peer.CompleteIndex)
+		} else if !errors.Is(err, errNoSource) {
+			return err
+		}
+		if !errors.Is(missing.cause, ErrDamagedContent) && !errors.Is(err, errReleased) {
+			missing.cause = fmt.Errorf("%s%s of member %d: %w", id, suffix, peer.ID, err)
+		}
+	}
+	return missing
+}
+
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+// saveSegment requires the staged files and the blobs of operations to be synced. Without an error the member has the
+// segment, and it is durable after syncSegment.
+func (m *Mirror) saveSegment(id serial, encoded []byte, operations []*operation) error {
+	path, directory := m.layout.locateContent(id, segmentSuffix), m.layout.getContentDirectory()
+	file, err := m.writeFile(path+vfs.TemporarySuffix, bytes.NewReader(encoded), int64(len(encoded)), 0o600, time.Time{})
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(runConcurrently(file.Sync, func() error { return m.fs.SyncDirectory(directory) }), file.Close()); err == nil {
+		err = m.fs.Rename(path+vfs.TemporarySuffix, path)
+	}
+	if err != nil {
+		return errors.Join(err, m.fs.Remove(path+vfs.TemporarySuffix))
+	}
+	m.addSegment(id, int64(len(encoded)), operations)
+	return nil
+}
+
+func (m *Mirror) syncSegment(id serial) error {
+	m.mutex.Lock()
+	s := m.contents.segments[id]
+	m.mutex.Unlock()
+	if s == nil || s.isDurable.Load() {
+		return nil
+	}
+	err := m.fs.SyncDirectory(m.layout.getContentDirectory())
+	s.isDurable.Store(err == nil)
+	return err
+}
+
+// serveContent writes the size of a file of the content directory and its bytes, or -1.
+func (m *Mirror) serveContent(d *wire.Decoder, w *responseWriter) error {
+	id, suffix := readSerial(d), string(d.ReadRest())
+	m.mutex.Lock()
+	_, hasBlob := m.contents.blobs[id]
+	isComplete := suffix == segmentSuffix && m.contents.segments[id] != nil || suffix == blobSuffix && hasBlob
+	m.mutex.Unlock()
+	if !isComplete {
+		return w.writeSize(-1)
+	}
+	file, err := m.fs.OpenFile(m.layout.locateContent(id, suffix), os.O_RDONLY, 0)
+	if err != nil {
+		return w.writeSize(-1)
+	}
+	defer file.Close()
+	return w.writeFile(file, 0)
+}

@@ -1,0 +1,290 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"courier/internal/base/group"
+	"courier/internal/format/wire"
+	"courier/internal/storage/vfs"
+)
+
+// An import has importerCount requests under way, each for a batch of files that share their fsyncs.
+const (
+	importerCount       = 4
+	maxImportBatchBytes = 32 << 20
+)
+
+// An importRun copies one export.
+type importRun struct {
+	*Mirror
+	from         group.MemberID
+	exportID     uint64
+	isEverything bool
+	// listed has the names outside the content areas, if everything is copied.
+	listed                map[name]bool
+	directories           *step
+	tempCount, totalBytes atomic.Int64
+}
+
+// importState replaces the state by that of a peer which has at least the command minIndex. It prefers a follower, which
+// is less busy, and from whose tree no uplink takes files.
+func (m *Mirror) importState(ctx context.Context, need copyNeed, minIndex uint64) error {
+	m.mutex.Lock()
+	if minIndex = max(minIndex, m.applied.index, FirstIndex); len(m.queue) > 0 { // A crash may have cut any of them.
+		minIndex = max(minIndex, m.queue[len(m.queue)-1].Index)
+	}
+	m.mutex.Unlock()
+	peers := slices.DeleteFunc(m.options.Peers.ListPeers(), func(p Peer) bool { return !p.IsSource })
+	if len(peers) == 0 {
+		return errNoSource
+	}
+	slices.SortStableFunc(peers, func(a, b Peer) int { return compareBools(a.IsLeader, b.IsLeader) })
+	if err := m.saveNeed(need); err != nil {
+		return err
+	}
+	var err error
+	for _, peer := range peers {
+		if err = m.importFrom(ctx, peer.ID, minIndex); !errors.Is(err, errNoSource) {
+			break
+		}
+		m.options.Logger.Debug("a member has not supplied its files", "member", peer.ID, "error", err)
+	}
+	return err
+}
+
+func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex uint64) error {
+	var afterIndex uint64
+	if c := m.getCheckpoint(); c.need != needsEverything {
+		afterIndex = c.index
+	}
+	run, startTime := &importRun{Mirror: m, from: from, listed: map[name]bool{}, directories: newStep()}, time.Now()
+	var imported checkpoint
+	err := m.useResponse(ctx, from, wire.AppendUvarint(wire.AppendUvarint([]byte{requestExport}, afterIndex), minIndex), func(r *response) error {
+		d := wire.NewDecoder(r.readRecord())
+		if run.exportID, imported, run.isEverything = d.ReadUint64(), readCheckpoint(d), d.ReadBool(); d.Finish() != nil {
+			return d.Finish()
+		}
+		m.options.Logger.Info("this member copies the files of another", "after_command", afterIndex, "command", imported.index, "is_everything", run.isEverything)
+		m.mutex.Lock()
+		m.copiedCount = 0
+		m.mutex.Unlock()
+		if run.isEverything { // An interrupted copy of everything has changed more than the change log says.
+			if err := m.saveNeed(needsEverything); err != nil {
+				return err
+			}
+		}
+		return run.copyEntries(ctx, r)
+	})
+	if err != nil {
+		return err
+	}
+	for _, area := range m.layout.Areas {
+		if run.isEverything && !area.IsContent {
+			err = cmp.Or(err, run.removeUnlisted(name(area.Name)))
+		}
+	}
+	if err := cmp.Or(err, run.directories.syncAll(m.fs)); err != nil {
+		return err
+	}
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	imported.floorIndex, imported.isImported = imported.index, true
+	if err := m.changes.compact(imported); err != nil {
+		return err
+	}
+	m.setCheckpoint(imported)
+	m.options.Logger.Info("this member has copied the files of another", "bytes", run.totalBytes.Load(), "duration_ms", time.Since(startTime).Milliseconds())
+	return nil
+}
+
+func (r *importRun) copyEntries(ctx context.Context, entries *response) error {
+	importers, ctx := errgroup.WithContext(ctx)
+	importers.SetLimit(importerCount)
+	var batch, links []*entry
+	var batchBytes int64
+	startBatch := func() {
+		if started := batch; len(started) > 0 {
+			importers.Go(func() error { return r.copyFiles(ctx, started) })
+		}
+		batch, batchBytes = nil, 0
+	}
+	var err error
+	for record := entries.readRecord(); len(record) > 0 && err == nil && ctx.Err() == nil; record = entries.readRecord() {
+		var e *entry
+		if e, err = r.layout.decodeEntry(record); err != nil {
+			break
+		}
+		if r.isEverything && !r.layout.isContent(e.name) {
+			r.listed[e.name] = true
+		}
+		switch {
+		case e.kind != entryFile:
+			err = r.copyOtherEntry(e)
+		case e.linked != "":
+			links = append(links, e)
+		default:
+			batch, batchBytes = append(batch, e), batchBytes+e.sizeBytes-max(e.offset, 0)
+		}
+		if len(batch) >= 2*vfs.MaxConcurrentSyncs || batchBytes >= maxImportBatchBytes {
+			startBatch()
+		}
+	}
+	if err == nil && entries.err == nil {
+		startBatch()
+	}
+	if err := cmp.Or(importers.Wait(), err, entries.err); err != nil {
+		return err
+	}
+	for _, e := range links {
+		if err := r.copyLink(e); err != nil && !isRefusal(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *importRun) copyOtherEntry(e *entry) (err error) {
+	r.placeMutex.Lock()
+	defer r.placeMutex.Unlock()
+	if e.kind == entryDirectory {
+		err = r.createDirectories(r.directories, e.name, e.mode)
+	} else {
+		r.directories.addDirectories(filepath.Dir(r.layout.locate(e.name)))
+		err = r.removeName(e.name)
+	}
+	if isRefusal(err) {
+		return nil
+	}
+	return err
+}
+
+func (r *importRun) copyLink(e *entry) error {
+	target, err := r.fs.Stat(r.layout.locate(e.linked))
+	if err != nil {
+		return err
+	}
+	if occupant, err := r.fs.Lstat(r.layout.locate(e.name)); err == nil && vfs.IsSameFile(target, occupant) {
+		return nil
+	}
+	return r.linkFile(r.directories, r.layout.locate(e.linked), e.name, e.mode)
+}
+
+// planRequest asks for no more of e than this member may lack.
+func (r *importRun) planRequest(ctx context.Context, e *entry) fileRequest {
+	request := fileRequest{name: e.name}
+	info, _ := r.statName(e.name)
+	switch {
+	case info == nil || !info.Mode().IsRegular():
+	case e.offset > 0 && info.Size() >= e.offset && !r.layout.isContent(e.name):
+		request.offset = e.offset
+	case r.layout.isContent(e.name) && info.Size() == e.sizeBytes:
+		request.digest, _ = hashPath(ctx, r.fs, r.layout.locate(e.name)) // An unreadable file is replaced.
+	}
+	return request
+}
+
+func (r *importRun) copyFiles(ctx context.Context, entries []*entry) error {
+	requests := make([]fileRequest, len(entries))
+	for index, e := range entries {
+		requests[index] = r.planRequest(ctx, e)
+	}
+	encoded := wire.AppendList(wire.AppendUint64([]byte{requestExportedFiles}, r.exportID), requests, func(b []byte, request fileRequest) []byte {
+		return wire.AppendBytes(wire.AppendSize(wire.AppendBytes(b, request.name), request.offset), request.digest)
+	})
+	files, temporaryPaths := make([]vfs.File, len(entries)), make([]string, len(entries))
+	err := r.useResponse(ctx, r.from, encoded, func(source *response) (err error) {
+		for index := 0; index < len(entries) && err == nil; index++ {
+			files[index], temporaryPaths[index], err = r.receiveFile(source, entries[index], requests[index].offset)
+		}
+		if err == nil {
+			source.readSize()
+		}
+		return err
+	})
+	err = cmp.Or(err, syncAndClose(files))
+	var deliveryCount int64
+	for index, e := range entries {
+		if path := temporaryPaths[index]; path != "" && err == nil {
+			err = r.placeImported(path, e)
+		} else if path != "" {
+			_ = r.fs.Remove(path)
+		}
+		if r.layout.isContent(e.name) {
+			deliveryCount++
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.copiedCount += deliveryCount
+	return err
+}
+
+// receiveFile returns an unsynced file unless e needs none, and its path unless it was changed in place.
+func (r *importRun) receiveFile(source *response, e *entry, offset int64) (file vfs.File, temporaryPath string, err error) {
+	sizeBytes, path := source.readSize(), r.layout.locate(e.name)
+	if sizeBytes < 0 {
+		return nil, "", source.err
+	}
+	r.totalBytes.Add(max(sizeBytes-offset, 0))
+	if offset > 0 || e.offset == 0 && !r.layout.isContent(e.name) { // It keeps its other names.
+		if file, err = r.fs.OpenFile(path, os.O_RDWR|os.O_CREATE, e.mode); err != nil {
+			return nil, "", err
+		}
+		r.directories.addDirectories(filepath.Dir(path))
+		return file, "", cmp.Or(receiveBytes(file, offset, source, sizeBytes-offset), file.Truncate(sizeBytes))
+	}
+	if temporaryPath = r.layout.locateContent(serial{rand.Uint64(), uint64(r.tempCount.Add(1))}, exportSuffix); !r.layout.isContent(e.name) {
+		temporaryPath = path + placingSuffix
+		r.placeMutex.Lock()
+		err = r.createDirectories(r.directories, e.name.getParent(), 0o700)
+		r.placeMutex.Unlock()
+	}
+	if err == nil {
+		file, err = r.writeFile(temporaryPath, source, sizeBytes, e.mode, e.modTime)
+	}
+	if err != nil {
+		return nil, "", fmt.Errorf("copy %s: %w", path, err)
+	}
+	return file, temporaryPath, nil
+}
+
+// placeImported replaces a file of a content area only if the group has put it there.
+func (r *importRun) placeImported(temporaryPath string, e *entry) error {
+	err := r.placeFile(r.directories, temporaryPath, e.name, e.mode, e.offset != offsetCreated || !r.layout.isContent(e.name))
+	if isRefusal(err) {
+		_, err = r.setAside(r.directories, temporaryPath, e.name)
+	}
+	return err
+}
+
+// removeUnlisted keeps the directories, which may have local files.
+func (r *importRun) removeUnlisted(n name) error {
+	info, err := r.statName(n)
+	if err != nil || info == nil {
+		return err
+	}
+	if !r.listed[n] && r.layout.mayBeForeign(n) {
+		return nil
+	} else if !info.IsDir() && !r.listed[n] {
+		r.directories.addDirectories(filepath.Dir(r.layout.locate(n)))
+		return r.removeName(n)
+	} else if !info.IsDir() {
+		return nil
+	}
+	children, err := r.listChildren(n)
+	for _, child := range children {
+		err = cmp.Or(err, r.removeUnlisted(child))
+	}
+	return err
+}

@@ -1,0 +1,323 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"courier/internal/base/group"
+	"courier/internal/storage/concurrency"
+	"courier/internal/storage/vfs"
+)
+
+const (
+	// checkpointInterval bounds the time for which an applied command is durable only in the log.
+	checkpointInterval = 250 * time.Millisecond
+	retryInterval      = 200 * time.Millisecond
+	maxRetryInterval   = 2 * time.Second
+	// lookAheadCount segments are fetched while an earlier command is applied.
+	lookAheadCount = 4
+	// FirstIndex is the index of the command that stands for what the first member had when its group was founded.
+	FirstIndex = 1
+)
+
+// errNoSource reports that no reachable member has what this one needs.
+var errNoSource = errors.New("no reachable member of the base group can supply it")
+
+// A Peer is another member that is reachable.
+type Peer struct {
+	ID group.MemberID
+	// CompleteIndex is [Progress.CompleteIndex].
+	CompleteIndex uint64
+	// IsSource reports that it has applied the commands of its present leader, and so can export its directories.
+	IsLeader, IsSource bool
+}
+
+// Peers is the network.
+type Peers interface {
+	ListPeers() []Peer
+	// Request returns what [Mirror.Serve] writes at another member. Reading fails if that becomes unreachable.
+	Request(ctx context.Context, to group.MemberID, request []byte) (io.ReadCloser, error)
+}
+
+// Options configures [Open].
+type Options struct {
+	FS     vfs.FS
+	Layout Layout
+	Peers  Peers
+	Logger *slog.Logger
+	// OnProgress is called whenever [Mirror.GetProgress] may have changed. It must not block.
+	OnProgress func()
+}
+
+// Progress is how far a member's directories have got.
+type Progress struct {
+	group.Progress
+	// IsCurrent reports that the directories have every command of [Mirror.Enqueue].
+	IsCurrent bool
+	IsCopying bool
+	// FileCount counts the deliveries that the member has got.
+	FileCount int64
+	// PinnedBytes is the content that the member keeps for the others.
+	PinnedBytes int64
+	// Err is the unresolved failure of the member's disk, or nil.
+	Err error
+}
+
+// Mirror applies the commands of a group to one member's directories. It is safe for concurrent use.
+type Mirror struct {
+	fs      vfs.FS
+	layout  *Layout
+	options Options
+	work    concurrency.Signal
+	fetches singleflight.Group
+	tasks   sync.WaitGroup
+	// placeMutex is held while something may be set aside, so that it is not a directory which another goroutine has just made.
+	placeMutex sync.Mutex
+
+	// applyMutex is held while the directories change, and guards the fields below. It is taken before mutex.
+	applyMutex sync.Mutex
+	changes    *changeLog
+	step       *step
+	exports    map[uint64]*export
+
+	mutex sync.Mutex
+	// queue has the commands after durable.index, of which the first appliedCount have led to applied.
+	queue            []group.Command
+	appliedCount     int
+	durable, applied checkpoint
+	err              error
+	// requiredIndex is that of the newest [group.StateRequest].
+	requiredIndex uint64
+	copiedCount   int64
+	waiters       map[serial]waiter
+	contents      contentTable
+}
+
+// Found makes the directories of layout, which have fileCount delivered files, the first state of a new group.
+func Found(fileSystem vfs.FS, layout Layout, fileCount int64) error {
+	// The intents of an earlier group may be those of files that a restored tree lacks.
+	if err := cmp.Or(vfs.RemoveIfExists(fileSystem, layout.IntentPath), fileSystem.SyncDirectory(filepath.Dir(layout.IntentPath))); err != nil {
+		return err
+	}
+	return writeChangeLog(fileSystem, &layout, checkpoint{index: FirstIndex, floorIndex: FirstIndex, fileCount: fileCount})
+}
+
+// Reset makes the next [Open] distrust the directories of layout, and compare all of them with another member's.
+func Reset(fileSystem vfs.FS, layout Layout) error {
+	return writeChangeLog(fileSystem, &layout, checkpoint{need: needsEverything})
+}
+
+// ReadLoggedIndex returns the last command that the directories have from the member's own log, or 0.
+func ReadLoggedIndex(fileSystem vfs.FS, layout Layout) (uint64, error) {
+	log, c, err := openChangeLog(fileSystem, &layout)
+	if err != nil {
+		return 0, err
+	} else if c.isImported {
+		c.index = 0
+	}
+	return c.index, log.records.Close()
+}
+
+// Open reads the member's checkpoint. The caller enqueues the later commands, and calls [Mirror.Run].
+func Open(options Options) (*Mirror, error) {
+	m := &Mirror{
+		fs: options.FS, layout: &options.Layout, options: options, work: concurrency.NewSignal(),
+		step: newStep(), exports: map[uint64]*export{}, waiters: map[serial]waiter{},
+	}
+	var err error
+	if m.changes, m.durable, err = openChangeLog(m.fs, m.layout); err != nil {
+		return nil, err
+	}
+	m.applied = m.durable
+	if err := m.loadContents(); err != nil {
+		return nil, errors.Join(fmt.Errorf("read %s: %w", m.layout.getContentDirectory(), err), m.changes.records.Close())
+	}
+	return m, nil
+}
+
+// Close requires every other call to have returned.
+func (m *Mirror) Close() error {
+	m.tasks.Wait()
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	err := m.finishStep()
+	m.step.closeFiles()
+	return errors.Join(err, m.changes.records.Close())
+}
+
+// Enqueue adds committed commands. It skips those that it has.
+func (m *Mirror) Enqueue(commands []group.Command) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, c := range commands {
+		if c.Index > m.durable.index && (len(m.queue) == 0 || c.Index > m.queue[len(m.queue)-1].Index) {
+			m.queue = append(m.queue, c)
+			m.work.Notify()
+		}
+	}
+}
+
+// RequestState makes the mirror copy the effect of the commands up to index from another member.
+func (m *Mirror) RequestState(index uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.requiredIndex <= m.durable.index { // Under load, a copy would never reach the newest request.
+		m.requiredIndex = index
+		m.work.Notify()
+	}
+}
+
+// GetProgress does no I/O.
+func (m *Mirror) GetProgress() Progress {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	p := Progress{
+		Progress:  group.Progress{DurableIndex: m.durable.index, CompleteIndex: m.durable.index},
+		IsCopying: m.durable.need != needsNoCopy || m.requiredIndex > m.applied.index,
+		FileCount: m.applied.fileCount + m.copiedCount, PinnedBytes: m.contents.pinnedBytes, Err: m.err,
+	}
+	if m.durable.need == needsEverything {
+		p.CompleteIndex, p.FileCount = 0, m.copiedCount
+	}
+	p.IsCurrent = !p.IsCopying && m.err == nil && m.appliedCount == len(m.queue)
+	return p
+}
+
+// Run applies the commands until ctx ends. After a failure it repeats them from the last checkpoint.
+func (m *Mirror) Run(ctx context.Context) {
+	m.tasks.Go(func() { m.runReleases(ctx) })
+	backoff := concurrency.Backoff{Min: retryInterval, Max: maxRetryInterval}
+	for ctx.Err() == nil {
+		hasWorked, err := m.advance(ctx)
+		m.options.OnProgress()
+		var requests <-chan struct{}
+		var timeout <-chan time.Time
+		switch {
+		case errors.Is(err, errNoSource):
+			timeout = time.After(retryInterval)
+		case err != nil && ctx.Err() == nil:
+			m.abandonStep(err)
+			timeout = time.After(backoff.NextDelay())
+		case hasWorked:
+			continue
+		default:
+			backoff.Reset()
+			if requests = m.work; m.hasOpenStep() {
+				timeout = time.After(checkpointInterval)
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-requests:
+		case <-timeout:
+		}
+	}
+}
+
+func (m *Mirror) hasOpenStep() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.appliedCount > 0
+}
+
+// advance does the next piece of work, if there is any.
+func (m *Mirror) advance(ctx context.Context) (hasWorked bool, err error) {
+	if err := m.finishStepIfDue(); err != nil {
+		return false, err
+	}
+	m.mutex.Lock()
+	pending, need, requiredIndex, applied := m.queue[m.appliedCount:], m.durable.need, m.requiredIndex, m.applied
+	m.mutex.Unlock()
+	if need == needsNoCopy && len(pending) > 0 {
+		err := m.applyCommand(ctx, pending)
+		switch {
+		case errors.Is(err, errReleased):
+			return true, m.importState(ctx, needsChanges, requiredIndex)
+		case errors.Is(err, errLostFile):
+			m.options.Logger.Warn("this member's files are compared with another member's", "reason", err)
+			m.abandonStep(err)
+			return true, m.saveNeed(needsEverything)
+		}
+		return true, err
+	}
+	if need != needsNoCopy || requiredIndex > applied.index {
+		return true, m.importState(ctx, max(need, needsChanges), requiredIndex)
+	}
+	return false, nil
+}
+
+// applyCommand applies the first of pending.
+func (m *Mirror) applyCommand(ctx context.Context, pending []group.Command) error {
+	index := pending[0].Index
+	c, err := decodeCommand(pending[0].Data)
+	if err != nil {
+		return err
+	}
+	var operations []*operation
+	switch c.kind {
+	case commandInline:
+		operations, err = m.layout.decodeOperations(c.body)
+	case commandSegment:
+		m.lookAhead(ctx, pending[1:])
+		operations, err = m.loadSegment(ctx, c, index)
+	case commandBarrier:
+	}
+	if err != nil {
+		return err
+	}
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	if slices.ContainsFunc(operations, func(o *operation) bool { return m.step.touched.conflictsWith(m.layout, o) }) {
+		if err := m.finishStep(); err != nil {
+			return err
+		}
+	}
+	results, deliveryCount, err := m.applyOperations(index, operations)
+	if err != nil {
+		return fmt.Errorf("apply command %d of the base group: %w", index, err)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.appliedCount, m.applied.index, m.applied.fileCount = m.appliedCount+1, index, m.applied.fileCount+deliveryCount
+	if m.applied.isImported = false; c.kind != commandBarrier {
+		m.applied.last = c.id
+		m.contents.markApplied(c.id, index)
+	}
+	if w, isAwaited := m.waiters[c.id]; isAwaited {
+		delete(m.waiters, c.id)
+		w.refusals <- results
+	}
+	return nil
+}
+
+func (m *Mirror) lookAhead(ctx context.Context, later []group.Command) {
+	const maxExaminedCount = 64
+	startedCount := 0
+	for _, next := range later[:min(len(later), maxExaminedCount)] {
+		if c, err := decodeCommand(next.Data); err == nil && c.kind == commandSegment && startedCount < lookAheadCount {
+			startedCount++
+			m.tasks.Go(func() { _ = m.stageSegment(ctx, c, next.Index) }) // The command's turn repeats a failed fetch.
+		}
+	}
+}
+
+// Replay applies commands without a network, up to the first whose content the member lacks. It replaces [Mirror.Run].
+func (m *Mirror) Replay(ctx context.Context, commands []group.Command) error {
+	for m.Enqueue(commands); ; {
+		if hasWorked, err := m.advance(ctx); errors.Is(err, errNoSource) {
+			return nil
+		} else if err != nil || !hasWorked {
+			return err
+		}
+	}
+}

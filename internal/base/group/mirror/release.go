@@ -1,0 +1,239 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"courier/internal/storage/vfs"
+)
+
+const (
+	releaseInterval = 250 * time.Millisecond
+	// unusedBlobLifetime is how long a blob that was copied ahead waits for its delivery. It is copied again afterwards.
+	unusedBlobLifetime = 10 * time.Minute
+	// A member pins at most 1/pinnedDiskShare of its disk for the others, and no more than is free.
+	pinnedDiskShare = 10
+)
+
+// A segment is the content of one command.
+type segment struct {
+	id serial
+	// index is 0 until the command is applied.
+	index         uint64
+	sizeBytes     int64 // with the blobs
+	blobs, staged []serial
+	isDurable     atomic.Bool
+}
+
+// contentTable lists the complete files of the content directory.
+type contentTable struct {
+	segments map[serial]*segment
+	// pinned has the applied segments in their order, and pending the others.
+	pinned      []*segment
+	pending     map[serial]*segment
+	pinnedBytes int64
+	blobs       map[serial]struct{}
+	// unusedBlobs has the time of the last use of each blob that is in no segment.
+	unusedBlobs map[serial]time.Time
+	holdCounts  map[serial]int
+	// completeIndex is the last command that every member has, and releaseIndex the last whose content none can ask for.
+	completeIndex, releaseIndex uint64
+}
+
+func (t *contentTable) markApplied(id serial, index uint64) {
+	if s := t.pending[id]; s != nil {
+		delete(t.pending, id)
+		s.index, s.staged = index, nil
+		t.pinned, t.pinnedBytes = append(t.pinned, s), t.pinnedBytes+s.sizeBytes
+	}
+}
+
+func (l *Layout) listStaged(operations []*operation) (ids []serial) {
+	for _, o := range operations {
+		if l.isDelivery(o) {
+			ids = append(ids, o.content)
+		}
+	}
+	return ids
+}
+
+func (m *Mirror) addSegment(id serial, sizeBytes int64, operations []*operation) {
+	s := &segment{id: id, sizeBytes: sizeBytes, staged: m.layout.listStaged(operations)}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, o := range operations {
+		if o.hasBlob() {
+			s.blobs, s.sizeBytes, m.contents.blobs[o.content] = append(s.blobs, o.content), s.sizeBytes+o.sizeBytes, struct{}{}
+			delete(m.contents.unusedBlobs, o.content)
+		}
+	}
+	m.contents.segments[id], m.contents.pending[id] = s, s
+}
+
+func (m *Mirror) addBlob(id serial) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.contents.blobs[id], m.contents.unusedBlobs[id] = struct{}{}, time.Now()
+}
+
+// renewBlob reports whether the member has a blob, which then stays for unusedBlobLifetime at least.
+func (m *Mirror) renewBlob(id serial) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if _, isUnused := m.contents.unusedBlobs[id]; isUnused {
+		m.contents.unusedBlobs[id] = time.Now()
+	}
+	_, hasBlob := m.contents.blobs[id]
+	return hasBlob
+}
+
+// holdBlobs keeps the blobs of operations from expiring until release is called.
+func (m *Mirror) holdBlobs(operations ...*operation) (release func()) {
+	addHolds := func(count int) {
+		for _, o := range operations {
+			if !o.hasBlob() {
+				continue
+			}
+			m.mutex.Lock()
+			if m.contents.holdCounts[o.content] += count; m.contents.holdCounts[o.content] == 0 {
+				delete(m.contents.holdCounts, o.content)
+			}
+			m.mutex.Unlock()
+			m.renewBlob(o.content)
+		}
+	}
+	addHolds(1)
+	return func() { addHolds(-1) }
+}
+
+func (m *Mirror) expireBlob(id serial) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if _, isUnused := m.contents.unusedBlobs[id]; isUnused {
+		m.contents.unusedBlobs[id] = time.Time{}
+	}
+}
+
+func (m *Mirror) removeStaged(ids []serial) {
+	for _, id := range ids {
+		_ = m.fs.Remove(m.layout.locateContent(id, stagedSuffix)) // The next start removes what is left.
+	}
+}
+
+// loadContents keeps the content of the commands after the checkpoint, and removes every other file. A member
+// that needs what this one had pinned gets it from a third, or copies the directories.
+func (m *Mirror) loadContents() error {
+	m.contents = contentTable{
+		segments: map[serial]*segment{}, pending: map[serial]*segment{}, blobs: map[serial]struct{}{}, unusedBlobs: map[serial]time.Time{}, holdCounts: map[serial]int{},
+	}
+	directory := m.layout.getContentDirectory()
+	if err := vfs.MkdirAllSynced(m.fs, directory, 0o700); err != nil {
+		return err
+	}
+	entries, err := m.fs.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	isKept := map[string]bool{}
+	for _, entry := range entries {
+		var id serial
+		if _, err := fmt.Sscanf(entry.Name(), "%d-%d", &id.term, &id.number); err != nil || entry.Name() != id.String()+segmentSuffix {
+			continue
+		}
+		if !id.isAfter(m.durable.last) || m.durable.index == 0 {
+			if err := m.fs.Remove(filepath.Join(directory, entry.Name())); err != nil {
+				return err
+			}
+			continue
+		}
+		encoded, _ := m.readSegment(id) // The command's turn finds the damage.
+		operations, _ := m.layout.decodeOperations(encoded)
+		m.addSegment(id, int64(len(encoded)), operations)
+		isKept[entry.Name()] = true
+		for _, o := range operations {
+			isKept[o.content.String()+blobSuffix], isKept[o.content.String()+stagedSuffix] = true, true
+		}
+	}
+	if err := m.fs.SyncDirectory(directory); err != nil { // A segment must not outlast its staged files.
+		return err
+	}
+	for _, entry := range entries {
+		if !isKept[entry.Name()] {
+			err = cmp.Or(err, vfs.RemoveIfExists(m.fs, filepath.Join(directory, entry.Name())))
+		}
+	}
+	return err
+}
+
+// Release reports that every member has the commands up to completeIndex, and that the log has dropped those up to droppedIndex.
+func (m *Mirror) Release(completeIndex, droppedIndex uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.contents.completeIndex, m.contents.releaseIndex = completeIndex, max(completeIndex, droppedIndex)
+}
+
+func (m *Mirror) runReleases(ctx context.Context) {
+	for ticks := time.Tick(releaseInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			m.releaseContents()
+		}
+	}
+}
+
+func (m *Mirror) releaseContents() {
+	var budgetBytes int64
+	if space, err := m.fs.GetSpace(m.layout.Directory); err == nil {
+		budgetBytes = min(space.TotalBytes/pinnedDiskShare, space.FreeBytes)
+	}
+	segments, blobs := m.takeReleased(budgetBytes)
+	var staged []serial
+	for _, s := range segments {
+		// The staged files of a command that a copy of the directories has overtaken are not needed either.
+		if err := m.fs.Remove(m.layout.locateContent(s.id, segmentSuffix)); err == nil {
+			blobs, staged = append(blobs, s.blobs...), append(staged, s.staged...)
+		}
+	}
+	m.removeStaged(staged)
+	for _, id := range blobs {
+		_ = m.fs.Remove(m.layout.locateContent(id, blobSuffix)) // The next start removes what is left.
+	}
+}
+
+// takeReleased removes from the table what is no longer needed. No checkpoint precedes any of the segments.
+func (m *Mirror) takeReleased(budgetBytes int64) (segments []*segment, blobs []serial) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	t := &m.contents
+	for len(t.pinned) > 0 && t.pinned[0].index <= m.durable.index && (t.pinned[0].index <= t.releaseIndex || t.pinnedBytes > budgetBytes) {
+		segments, t.pinnedBytes, t.pinned = append(segments, t.pinned[0]), t.pinnedBytes-t.pinned[0].sizeBytes, t.pinned[1:]
+	}
+	for id, s := range t.pending {
+		if !id.isAfter(m.durable.last) {
+			segments = append(segments, s)
+			delete(t.pending, id)
+		}
+	}
+	for _, s := range segments {
+		delete(t.segments, s.id)
+		for _, id := range s.blobs {
+			delete(t.blobs, id)
+		}
+	}
+	for _, id := range slices.Collect(maps.Keys(t.unusedBlobs)) {
+		if id.term < m.durable.last.term || time.Since(t.unusedBlobs[id]) > unusedBlobLifetime && t.holdCounts[id] == 0 {
+			blobs = append(blobs, id)
+			delete(t.unusedBlobs, id)
+			delete(t.blobs, id)
+		}
+	}
+	return segments, blobs
+}

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"courier/internal/base/store/delivery"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
+)
+
+// This file has what the store does differently on the leader of a base group. Staging and its journal stay on one
+// machine, so the intent of a delivery is committed with its rename instead.
+
+// minCopyAheadBytes is the size from which the copy of a file to the other members would hold up its batch.
+const minCopyAheadBytes = 8 << 20
+
+func (s *Store) newStaging() delivery.Staging {
+	if replicated, isGroup := s.fs.(vfs.Replicated); isGroup {
+		return groupDeliverer{deliverer{s}, replicated}
+	}
+	return deliverer{s}
+}
+
+type groupDeliverer struct {
+	deliverer
+	replicated vfs.Replicated
+}
+
+func (s groupDeliverer) LogIntents(batch []*delivery.Delivery) {
+	paths := make([]history.PathKey, len(batch))
+	for index, d := range batch {
+		paths[index] = d.Entry.PathKey()
+	}
+	isUnrelated, _ := s.history.SelectUnrelated(paths) // After an error, a member sets its occupant aside.
+	for _, d := range batch {
+		description := vfs.RenameDescription{SHA256: d.Entry.SHA256}
+		d.Err = appendIntentRecord(func(record []byte) (int64, error) {
+			description.Intent = record
+			return 0, nil
+		}, d)
+		if d.Entry.Outcome == history.Delivered && !isUnrelated[d.Entry.PathKey()] {
+			if latest, _ := s.history.GetLatest(d.Entry.PathKey()); latest != nil {
+				description.OccupantPath = s.layout.GetVersionPath(latest).String()
+			}
+		}
+		s.replicated.DescribeRename(d.SourcePath, description)
+	}
+}
+
+func (s groupDeliverer) FinishLogging(batch []*delivery.Delivery, err error) {
+	if err == nil {
+		s.replicated.ClearIntents()
+	}
+	s.deliverer.FinishLogging(batch, err)
+}
+
+// replayGroupIntents adds the intents of the renames that an earlier leader has committed.
+func (s *Store) replayGroupIntents(intents map[manifest.FileID]history.Entry) error {
+	replicated, isGroup := s.fs.(vfs.Replicated)
+	if !isGroup {
+		return nil
+	}
+	records, err := replicated.ListIntents()
+	for _, record := range records {
+		if err == nil {
+			err = s.replayRecord(record, intents)
+		}
+	}
+	return err
+}
+
+// copyAhead gives a large verified file to a majority of the group.
+func (s *Store) copyAhead(file *stagedFile) error {
+	replicated, isGroup := s.fs.(vfs.Replicated)
+	if !isGroup || file.isDuplicate || file.secret.IsBundle() {
+		return nil
+	}
+	s.mutex.Lock()
+	entry, err := s.describeFile(file)
+	s.mutex.Unlock()
+	path := file.getDeliverable().Path
+	verified, statErr := s.fs.Lstat(path)
+	if err != nil || statErr != nil || verified.Size() < minCopyAheadBytes || verified.Size() != entry.SizeBytes {
+		return nil // The delivery reports any error.
+	}
+	if err := replicated.CopyAhead(path, entry.SHA256); err != nil {
+		return err
+	}
+	// A majority has checked the hash, and only the new link has changed the stamp since.
+	if linked, err := s.fs.Lstat(path); err == nil && vfs.GetStamp(verified) == file.verifiedStamp && linked.ModTime().Equal(verified.ModTime()) {
+		file.verifiedStamp = vfs.GetStamp(linked)
+	}
+	return nil
+}
