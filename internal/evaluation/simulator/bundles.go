@@ -37,6 +37,12 @@ func (n *node) updateBundlingPolicy() {
 	}
 }
 
+// isMember reports whether an accepted file waits for a bundle. A link that carries urgent files may afford only one of them.
+func (n *node) isMember(f *file) bool {
+	travelsAlone := n.hasUrgentLink && f.header.Priority == manifest.PriorityUrgent
+	return f.mayBeMember && !travelsAlone && n.bundlingPolicy.IsMember(f.contentBytes, n.store.sourceCount)
+}
+
 // addMember stores an accepted file until a bundle takes it.
 func (n *node) addMember(f *file) {
 	s, class := n.store, bundling.Class{Priority: f.header.Priority, LossTolerance: f.header.LossTolerance}
@@ -53,7 +59,10 @@ func (n *node) addMember(f *file) {
 
 // closeBundles applies the bundling rule at a station.
 func (n *node) closeBundles(isContactStarting bool) {
-	contact := bundling.Contact{IsOpen: n.scheduler.HasContacts(), IsStarting: isContactStarting}
+	if len(n.store.queues) == 0 {
+		return
+	}
+	contact := bundling.Contact{IsOpen: n.scheduler.CountContacts() > 0, IsStarting: isContactStarting, IgnoredPriorities: n.scheduler.ListIgnoredPriorities()}
 	for index := range n.store.queues {
 		q := &n.store.queues[index]
 		sinceLastClose := time.Duration(min(n.getSeconds()-q.closedAtSeconds, scenario.Day) * float64(time.Second))

@@ -29,6 +29,15 @@ type meter struct {
 	spentBytes int64
 }
 
+// findUrgentLinks sets hasUrgentLink at the ends of each metered contact that carries files.
+func (sim *simulation) findUrgentLinks() {
+	for _, c := range sim.scenario.MeteredContacts {
+		if minPriorities[c.MinPriority].Permits(manifest.PriorityUrgent) {
+			sim.nodes[c.NodeA].hasUrgentLink, sim.nodes[c.NodeB].hasUrgentLink = true, true
+		}
+	}
+}
+
 // beginMeteredContact opens a metered link, unless an end is down or the two already have a link.
 func (sim *simulation) beginMeteredContact(scheduled *scenario.MeteredContact) {
 	a, b := sim.nodes[scheduled.NodeA], sim.nodes[scheduled.NodeB]

@@ -39,3 +39,34 @@ func TestMeteredLinkCarriesOnlyWhatItPermits(t *testing.T) {
 		})
 	}
 }
+
+// The first 256 pending files travel alone, and later ones become members of bundles.
+func TestMeteredLinkCarriesFilesBehindABacklog(t *testing.T) {
+	for name, test := range map[string]struct {
+		priority      scenario.Priority
+		offerSeconds  float64
+		maxBytes      int64
+		expectedCount int
+	}{
+		"a bundle closes during the contact": {scenario.PriorityNormal, 200, 0, 3},
+		"urgent files travel alone":          {scenario.PriorityUrgent, 50, 2.5e6, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const backlogCount = 256
+			b := scenariotest.NewBuilder().AddContact(100, 900, "station", "base").AddContact(2000, 10, "truck", "base")
+			for range backlogCount {
+				b.AddFile(0, 1)
+			}
+			s := b.AddFile(test.offerSeconds, 1).AddFile(test.offerSeconds, 1).AddFile(test.offerSeconds, 1).Build()
+			for index := range s.Files {
+				if s.Files[index].Priority = test.priority; index < backlogCount {
+					s.Files[index].Priority = scenario.PriorityBulk
+				}
+			}
+			s.Contacts, s.MeteredContacts = s.Contacts[1:], []scenario.MeteredContact{{Contact: s.Contacts[0], MinPriority: test.priority, MaxBytes: test.maxBytes}}
+			if result := runOperations(t, s, scenario.Operations{}); result.DeliveredFiles != test.expectedCount {
+				t.Errorf("%d files arrived over the link, expected %d", result.DeliveredFiles, test.expectedCount)
+			}
+		})
+	}
+}

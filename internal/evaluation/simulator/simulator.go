@@ -97,6 +97,7 @@ func Run(ctx context.Context, offered *scenario.Scenario, options Options) (*Res
 		return nil, err
 	}
 	sim.createQueue()
+	sim.findUrgentLinks()
 	sim.scheduleMeasurements()
 	sim.scheduleFaults()
 	sim.scheduleDeadlines()

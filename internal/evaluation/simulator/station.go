@@ -57,6 +57,7 @@ type stationState struct {
 	nextSequence, bundleCount uint32
 	refused                   []*file // oldest first
 	bundlingPolicy            bundling.Policy
+	hasUrgentLink             bool
 
 	unprotected               []*file
 	nextProtectionScanSeconds float64
@@ -118,7 +119,7 @@ func (n *node) acceptFile(f *file) bool {
 	}
 	f.header.ID, f.header.AcceptedAt = manifest.FileID{Station: n.id, Epoch: n.epoch, Sequence: n.nextSequence}, n.getTime()
 	n.nextSequence++
-	if f.mayBeMember && n.bundlingPolicy.IsMember(f.contentBytes, n.store.sourceCount) {
+	if n.isMember(f) {
 		n.addMember(f)
 	} else {
 		n.addSource(f)
