@@ -26,6 +26,9 @@ const (
 	fileOverheadBytes = 4096
 )
 
+// countGroupDescriptors returns the number of members that groups keep open: one batch of the disk, and the next.
+func countGroupDescriptors() int64 { return int64(min(vfs.GetDescriptorShare(3), 8192)) }
+
 // A groupMember is a member on its way through a group.
 type groupMember struct {
 	*stagedFile

@@ -182,7 +182,7 @@ func Open(options Options) (*Store, error) {
 		s.filesByState[state] = fileSet{}
 	}
 	s.smallPool, s.largePool, s.bundlePool = newAssemblyPools(s.codec.CountCoders())
-	s.groupDescriptors = semaphore.NewWeighted(int64(s.smallPool.maxWorkerCount))
+	s.groupDescriptors = semaphore.NewWeighted(countGroupDescriptors())
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.tree = tree.New(s.lifetime, s.fs, s.layout, options.FileMode)
 	s.deliveries = delivery.New(s.lifetime, delivery.Options{

@@ -20,9 +20,9 @@ const (
 	maxTurnTime = time.Second
 	// Up to maxBatchBytes and maxBatchCount of small files share their fsyncs.
 	maxBatchBytes = 64 << 20
-	maxBatchCount = 1024
-	// maxConcurrentSyncs threads wait for one commit of the file system's journal.
-	maxConcurrentSyncs = 512
+	maxBatchCount = 4096
+	// maxConcurrentSyncs threads wait for the file system's journal, half of them for each commit.
+	maxConcurrentSyncs = 1024
 	// maxConcurrentUnits keeps one file from taking all the memory of its pool.
 	maxConcurrentUnits = 8
 	cachedChunkBytes   = 256 << 10
