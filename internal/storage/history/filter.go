@@ -17,6 +17,19 @@ type Filter struct {
 	IsNewestFirst bool
 	// SkipsVersionLookup makes a scan leave [Entry.IsSuperseded] unset, which saves a lookup for each match.
 	SkipsVersionLookup bool
+	// IsMarker makes a scan omit the entries without an [Entry.DataSet].
+	IsMarker bool
+	// Cursor, unless nil, lets one scan continue where another has ended.
+	Cursor *Cursor
+}
+
+// A Cursor is the progress of scans in one direction. The zero value is at their start.
+type Cursor struct {
+	// Position is the offset in the first replica from which a scan continues, or 0. A scan that starts with the newest entry
+	// leaves it 0 once it has reached the oldest.
+	Position int64
+	// Deadline, unless zero, ends such a scan early. It first reads a few segments in any case.
+	Deadline time.Time
 }
 
 // Matches reports whether f selects a file.

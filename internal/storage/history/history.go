@@ -37,7 +37,8 @@ type Options struct {
 
 // History is an open history. It is safe for concurrent use.
 type History struct {
-	isDamaged atomic.Bool // a read has failed its checksum since the logs were opened
+	isDamaged   atomic.Bool // a read has failed its checksum since the logs were opened
+	repairCount atomic.Int64
 
 	// Locks are taken in the order of their declaration, and all are held while state is replaced.
 	maintenanceMutex sync.Mutex   // guards callsUntilUpdate, the updates of the table and the scrub

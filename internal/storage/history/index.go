@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"courier/internal/custody"
@@ -44,15 +45,19 @@ func (x *index) collectIDs() custody.IDSet { return x.summary.ids.Union(x.getNew
 // planUpdate starts a new generation. anchors follow the last entry, which ends at end in the first replica.
 func (x *index) planUpdate(anchors []anchor, end int64) *update {
 	x.summary.ids = x.collectIDs()
-	u := &update{checkpoint: checkpoint{anchors, x.summary.clone()}, log: x.log, end: end}
+	u := &update{anchors: anchors, encodedCheckpoint: (&checkpoint{anchors, x.summary}).encode(), log: x.log, end: end}
 	if len(x.anchors) > 0 {
 		u.start = x.anchors[0].offset
 	}
+	groups, entryCount := map[DayGroup]bool{}, 0
 	for _, generation := range x.recent {
+		maps.Copy(groups, generation.groups)
+		entryCount += generation.entryCount
 		for _, claims := range generation.claims {
 			u.claims = append(u.claims, claims...)
 		}
 	}
+	u.rows = x.summary.selectRows(groups, entryCount)
 	slices.SortFunc(u.claims, func(a, b claim) int { return cmp.Or(a.compare(b.PathKey), cmp.Compare(a.offset, b.offset)) })
 	x.recent = append(x.recent, newRecentEntries())
 	return u

@@ -80,6 +80,7 @@ func (h *History) repairDamage() error {
 	previous := h.state
 	h.state = rebuilt
 	h.isDamaged.Store(false)
+	h.repairCount.Add(1)
 	return previous.closeFiles()
 }
 

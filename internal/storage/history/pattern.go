@@ -47,6 +47,8 @@ type pathMatcher struct {
 	// glob is empty unless text is a valid glob.
 	glob       string
 	prefilters []globPrefilter
+	// probes has one for text, and one for glob.
+	probes []Probe
 }
 
 // ParsePattern accepts a file ID, or a path or glob that matches a file or one of its ancestor
@@ -122,9 +124,9 @@ func (p Pattern) RestrictToPaths() Pattern {
 
 func (p *Pattern) addMatcher(station fleet.NodeID, scope matchScope, text string) {
 	m := pathMatcher{station: station, scope: scope, text: norm.NFC.String(text)}
-	m.textBytes = []byte(m.text)
+	m.textBytes, m.probes = []byte(m.text), []Probe{appendTrigrams(nil, m.text)}
 	if strings.ContainsAny(m.text, `*?[{\`) && doublestar.ValidatePattern(m.text) {
-		m.glob = m.text
+		m.glob, m.probes = m.text, append(m.probes, compileGlobProbe(m.text))
 		if scope >= scopePrefix {
 			m.glob = maskSlashes(strings.ReplaceAll(m.glob, "**/", "*"))
 			if m.glob[0] != '*' {

@@ -17,6 +17,10 @@ func checkMatch(t *testing.T, pattern Pattern, path string) bool {
 	if isMatch && !pattern.mayMatch(id.Station, []byte(path)) {
 		t.Fatalf("the prefilter of %q rejects the matching path %q", pattern.matchers[0].text, path)
 	}
+	var filter PathFilter
+	if filter.Add(AppendPathProbe(nil, path)); isMatch && !filter.PassesAny(pattern.ListProbes(id.Station)) {
+		t.Fatalf("the probes of %q reject the matching path %q", pattern.matchers[0].text, path)
+	}
 	return isMatch
 }
 

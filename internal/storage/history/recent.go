@@ -16,6 +16,9 @@ type recentEntries struct {
 	contents  map[key][]int64
 	claims    map[PathKey][]claim
 	urgentIDs []manifest.FileID
+	// groups and entryCount, which includes revisions, select the rows of the summary that the entries have changed.
+	groups     map[DayGroup]bool
+	entryCount int
 }
 
 // A recentVersion has the offsets of the records of one ID, or 0.
@@ -29,10 +32,12 @@ type recentPath struct {
 }
 
 func newRecentEntries() *recentEntries {
-	return &recentEntries{map[manifest.FileID]recentVersion{}, map[PathKey]recentPath{}, map[key][]int64{}, map[PathKey][]claim{}, nil}
+	return &recentEntries{map[manifest.FileID]recentVersion{}, map[PathKey]recentPath{}, map[key][]int64{}, map[PathKey][]claim{}, nil, map[DayGroup]bool{}, 0}
 }
 
 func (r *recentEntries) addEntry(entry *Entry, offset int64) {
+	r.groups[getDayGroup(entry)] = true
+	r.entryCount++
 	version := r.byID[entry.ID]
 	if entry.IsRevision {
 		version.revisionOffset = offset

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
@@ -14,8 +15,12 @@ import (
 	"courier/internal/storage/recordlog"
 )
 
-// segmentRows is the number of entries that one goroutine of a scan filters at a time.
-const segmentRows = 8192
+const (
+	// segmentRows is the number of entries that one goroutine of a scan filters at a time.
+	segmentRows = 8192
+	// minTimedRoundSize is that of the last round that ignores [Cursor.Deadline].
+	minTimedRoundSize = 4
+)
 
 // Scan visits the entries that match filter in the order of the log, which it reads on all cores.
 // It holds no lock during visit, and stops at visit's first error. If records are damaged, it visits
@@ -28,38 +33,52 @@ func (h *History) Scan(ctx context.Context, filter Filter, visit func(*Entry) er
 		}
 		return visit(entry)
 	}
-	x, segments := h.splitLog(&filter)
+	x, segments, end := h.splitLog(&filter)
 	if filter.IsNewestFirst {
 		slices.Reverse(segments)
 	}
 	var damageErr error
-	for len(segments) > 0 && ctx.Err() == nil {
-		segmentCount := min(runtime.GOMAXPROCS(0), len(segments))
+	cursor := cmp.Or(filter.Cursor, &Cursor{})
+	// The rounds grow, so that a caller who needs only the first entries pays for no others.
+	for roundSize := 1; len(segments) > 0 && ctx.Err() == nil; roundSize *= 2 {
+		if roundSize > minTimedRoundSize && !cursor.Deadline.IsZero() && time.Now().After(cursor.Deadline) {
+			cursor.Position = segments[0].end
+			return damageErr
+		}
+		roundSize = min(roundSize, segmentRows)
+		segmentCount := min(roundSize, runtime.GOMAXPROCS(0), len(segments))
 		matches, errs := make([][]storedEntry, segmentCount), make([]error, segmentCount)
 		var group sync.WaitGroup
 		for i := range segmentCount {
-			group.Go(func() { matches[i], errs[i] = h.filterSegment(x, segments[i], &filter) })
+			group.Go(func() { matches[i], errs[i] = filterSegment(x, segments[i], &filter) })
 		}
 		group.Wait()
 		for i, err := range errs {
-			if err != nil && !errors.Is(err, recordlog.ErrDamaged) {
-				return err
-			}
-			damageErr = cmp.Or(damageErr, h.noteDamage(err))
 			for _, entry := range matches[i] {
+				isListed, lookupErr := h.completeEntry(x, entry, &filter)
+				if err = cmp.Or(err, lookupErr); !isListed {
+					continue
+				}
 				if err := visit(entry.Entry); err != nil {
 					return err
 				}
 			}
+			if err != nil && !errors.Is(err, recordlog.ErrDamaged) {
+				return err
+			}
+			damageErr = cmp.Or(damageErr, h.noteDamage(err))
 		}
 		segments = segments[segmentCount:]
+	}
+	if cursor.Position = end; filter.IsNewestFirst {
+		cursor.Position = 0
 	}
 	return cmp.Or(ctx.Err(), damageErr)
 }
 
 // CountCandidates returns an upper bound for the number of entries that match filter. It does no I/O.
 func (h *History) CountCandidates(filter Filter) int {
-	x, segments := h.splitLog(&filter)
+	x, segments, _ := h.splitLog(&filter)
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	return min(len(segments)*segmentRows, x.summary.rowCount)
@@ -68,25 +87,30 @@ func (h *History) CountCandidates(filter Filter) int {
 // An offsetRange holds the entries of a segment.
 type offsetRange struct{ start, end int64 }
 
-// splitLog returns the current index and those of its segments that overlap the period of filter.
-func (h *History) splitLog(filter *Filter) (x *index, segments []offsetRange) {
+// splitLog returns the current index, those of its segments that may match filter, and the end of its log.
+func (h *History) splitLog(filter *Filter) (x *index, segments []offsetRange, logEnd int64) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	x = h.index
-	all := x.summary.segments
-	for i, s := range all {
-		end := x.log.Size()
+	x, logEnd = h.index, h.index.log.Size()
+	all, position := x.summary.segments, cmp.Or(filter.Cursor, &Cursor{}).Position
+	for i := range all {
+		r := offsetRange{all[i].startOffset, logEnd}
 		if i+1 < len(all) {
-			end = all[i+1].startOffset
+			r.end = all[i+1].startOffset
 		}
-		if filter.OverlapsPeriod(s.oldestTime, s.newestTime) {
-			segments = append(segments, offsetRange{s.startOffset, end})
+		if !filter.IsNewestFirst {
+			r.start = max(r.start, position)
+		} else if position != 0 && r.start >= position { // A position from a user need not be that of a record.
+			break
+		}
+		if r.start < r.end && all[i].mayMatch(filter) {
+			segments = append(segments, r)
 		}
 	}
-	return x, segments
+	return x, segments, logEnd
 }
 
-func (h *History) filterSegment(x *index, s offsetRange, filter *Filter) ([]storedEntry, error) {
+func filterSegment(x *index, s offsetRange, filter *Filter) ([]storedEntry, error) {
 	var matches []storedEntry
 	err := x.log.ScanRange(s.start, s.end, func(offset int64, record []byte) error {
 		d := wire.NewDecoder(record)
@@ -95,7 +119,7 @@ func (h *History) filterSegment(x *index, s offsetRange, filter *Filter) ([]stor
 			return nil
 		}
 		entry, err := DecodeEntry(record)
-		if err == nil {
+		if err == nil && (!filter.IsMarker || entry.DataSet != "") {
 			matches = append(matches, storedEntry{new(entry), offset})
 		}
 		return err
@@ -103,16 +127,20 @@ func (h *History) filterSegment(x *index, s offsetRange, filter *Filter) ([]stor
 	if filter.IsNewestFirst {
 		slices.Reverse(matches)
 	}
-	matches = slices.DeleteFunc(matches, func(entry storedEntry) bool {
-		if filter.SkipsVersionLookup && entry.Outcome != Unconfirmed {
-			return false
-		}
-		h.mutex.RLock() // for one lookup at a time, so that a slow disk does not keep appends waiting
-		defer h.mutex.RUnlock()
-		isReplaced, lookupErr := x.isReplaced(entry.Entry)
-		lookupErr = cmp.Or(lookupErr, x.markIfSuperseded(entry))
-		err = cmp.Or(err, lookupErr)
-		return isReplaced || lookupErr != nil
-	})
 	return matches, err
 }
+
+// completeEntry sets entry.IsSuperseded if filter needs that. isListed is false if a revision hides entry.
+func (h *History) completeEntry(x *index, entry storedEntry, filter *Filter) (isListed bool, _ error) {
+	if filter.SkipsVersionLookup && entry.Outcome != Unconfirmed {
+		return true, nil
+	}
+	h.mutex.RLock() // for one lookup at a time, so that a slow disk does not keep appends waiting
+	defer h.mutex.RUnlock()
+	isReplaced, err := x.isReplaced(entry.Entry)
+	err = cmp.Or(err, x.markIfSuperseded(entry))
+	return !isReplaced && err == nil, err
+}
+
+// CountRepairs changes whenever the positions of the entries may have.
+func (h *History) CountRepairs() int64 { return h.repairCount.Load() }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
+	"courier/internal/storage/database"
 )
 
 const secondsPerDay = 24 * 60 * 60
@@ -46,9 +48,10 @@ type DayTotal struct {
 
 // A summary is all that memory holds about old entries.
 type summary struct {
-	ids       custody.IDSet
-	totals    [revised + 1]Total
-	dayTotals map[DayGroup]Total
+	ids    custody.IDSet
+	totals [revised + 1]Total
+	// dayTotals has the totals of each day, in the order of station and outcome.
+	dayTotals map[int][]DayTotal
 	segments  []segment
 	rowCount  int
 	// unfinished has the offsets of the results of [History.ListUnfinished], by their path.
@@ -59,6 +62,14 @@ type summary struct {
 type segment struct {
 	startOffset            int64
 	oldestTime, newestTime fleet.Time // of acceptance
+	// stations has the bit of each entry's station, which it shares with others.
+	stations  [32]byte
+	hasMarker bool
+}
+
+func (s *segment) mayMatch(filter *Filter) bool {
+	hasStation := filter.Station == 0 || s.stations[filter.Station/8%32]&(1<<(filter.Station%8)) != 0
+	return hasStation && (s.hasMarker || !filter.IsMarker) && filter.OverlapsPeriod(s.oldestTime, s.newestTime)
 }
 
 // An anchor is a record of a replica.
@@ -67,26 +78,42 @@ type anchor struct {
 	id     manifest.FileID
 }
 
-// addEntry updates everything but s.ids and s.unfinished.
-func (s *summary) addEntry(entry *Entry, offset int64) {
-	if s.rowCount%segmentRows == 0 {
-		s.segments = append(s.segments, segment{offset, entry.AcceptedAt, entry.AcceptedAt})
-	}
-	last := &s.segments[len(s.segments)-1]
-	last.oldestTime = min(last.oldestTime, entry.AcceptedAt)
-	last.newestTime = max(last.newestTime, entry.AcceptedAt)
+func getDayGroup(entry *Entry) DayGroup {
 	group := DayGroup{entry.ID.Station, int(entry.AcceptedAt / secondsPerDay), entry.Outcome}
 	if entry.IsRevision {
 		group.Outcome = revised
 	}
-	s.addTotal(group, Total{1, entry.SizeBytes, entry.SavedBytes})
+	return group
+}
+
+// addEntry updates everything but s.ids and s.unfinished.
+func (s *summary) addEntry(entry *Entry, offset int64) {
+	if s.rowCount%segmentRows == 0 {
+		s.segments = append(s.segments, segment{startOffset: offset, oldestTime: entry.AcceptedAt, newestTime: entry.AcceptedAt})
+	}
+	last := &s.segments[len(s.segments)-1]
+	last.oldestTime = min(last.oldestTime, entry.AcceptedAt)
+	last.newestTime = max(last.newestTime, entry.AcceptedAt)
+	last.stations[entry.ID.Station/8%32] |= 1 << (entry.ID.Station % 8)
+	last.hasMarker = last.hasMarker || entry.DataSet != ""
+	s.addTotal(getDayGroup(entry), Total{1, entry.SizeBytes, entry.SavedBytes})
+}
+
+// ensureTotal returns a pointer that is valid until the next call.
+func (s *summary) ensureTotal(group DayGroup) *DayTotal {
+	index, exists := slices.BinarySearchFunc(s.dayTotals[group.Day], group, func(total DayTotal, group DayGroup) int {
+		return cmp.Or(cmp.Compare(total.Station, group.Station), cmp.Compare(total.Outcome, group.Outcome))
+	})
+	if !exists {
+		s.dayTotals[group.Day] = slices.Insert(s.dayTotals[group.Day], index, DayTotal{DayGroup: group})
+	}
+	return &s.dayTotals[group.Day][index]
 }
 
 func (s *summary) addTotal(group DayGroup, total Total) {
 	s.rowCount += total.FileCount
 	s.totals[group.Outcome].add(total)
-	total.add(s.dayTotals[group])
-	s.dayTotals[group] = total
+	s.ensureTotal(group).add(total)
 }
 
 func (s *summary) setUnfinished(k PathKey, offsets []int64) {
@@ -98,56 +125,86 @@ func (s *summary) setUnfinished(k PathKey, offsets []int64) {
 }
 
 func newSummary() summary {
-	return summary{dayTotals: map[DayGroup]Total{}, unfinished: map[PathKey][]int64{}}
-}
-
-func (s summary) clone() summary {
-	s.dayTotals = maps.Clone(s.dayTotals)
-	s.segments = slices.Clone(s.segments)
-	s.unfinished = maps.Clone(s.unfinished)
-	return s
+	return summary{dayTotals: map[int][]DayTotal{}, unfinished: map[PathKey][]int64{}}
 }
 
 func (s *summary) listDayTotals() []DayTotal {
-	totals := make([]DayTotal, 0, len(s.dayTotals))
-	for group, total := range s.dayTotals {
-		totals = append(totals, DayTotal{group, total})
+	var days [][]DayTotal
+	for _, day := range slices.Sorted(maps.Keys(s.dayTotals)) {
+		days = append(days, s.dayTotals[day])
 	}
-	slices.SortFunc(totals, func(a, b DayTotal) int {
+	return slices.Concat(days...)
+}
+
+// summaryRows are the rows of a summary that some entries have changed.
+type summaryRows struct {
+	ids          custody.IDSet // all those of the entries' stations
+	totals       []DayTotal
+	segments     []segment
+	firstSegment int
+}
+
+// selectRows returns the rows of the last entryCount entries, which are in groups.
+func (s *summary) selectRows(groups map[DayGroup]bool, entryCount int) (rows summaryRows) {
+	for group := range groups {
+		rows.ids, rows.totals = rows.ids.Union(s.ids.SelectStation(group.Station)), append(rows.totals, *s.ensureTotal(group))
+	}
+	slices.SortFunc(rows.totals, func(a, b DayTotal) int {
 		return cmp.Or(cmp.Compare(a.Day, b.Day), cmp.Compare(a.Station, b.Station), cmp.Compare(a.Outcome, b.Outcome))
 	})
-	return totals
+	rows.firstSegment = (s.rowCount - entryCount) / segmentRows
+	rows.segments = slices.Clone(s.segments[rows.firstSegment:])
+	return rows
 }
 
-func appendSummary(b []byte, s *summary) []byte {
-	b = wire.AppendList(custody.AppendIDSet(b, s.ids), s.listDayTotals(), func(b []byte, t DayTotal) []byte {
-		b = append(wire.AppendVarint(wire.AppendUint32(b, t.Station), int64(t.Day)), byte(t.Outcome))
-		return wire.AppendSize(wire.AppendSize(wire.AppendUvarint(b, t.FileCount), t.SizeBytes), t.SavedBytes)
-	})
-	b = wire.AppendList(b, slices.SortedFunc(maps.Keys(s.unfinished), comparePaths), func(b []byte, path PathKey) []byte {
-		return wire.AppendList(wire.AppendBytes(wire.AppendUint32(b, path.Station), path.Path), s.unfinished[path], wire.AppendSize)
-	})
-	return wire.AppendList(b, s.segments, func(b []byte, s segment) []byte {
-		return wire.AppendVarint(wire.AppendVarint(wire.AppendSize(b, s.startOffset), s.oldestTime), s.newestTime)
-	})
-}
-
-func readSummary(d *wire.Decoder) summary {
-	s := newSummary()
-	s.ids = custody.ReadIDSet(d)
-	for range d.ReadCount() {
-		group := DayGroup{fleet.NodeID(d.ReadUint32()), int(d.ReadVarint()), Outcome(d.ReadBounded(uint64(revised)))}
-		s.addTotal(group, Total{d.ReadInt(), d.ReadSize(), d.ReadSize()})
+func (rows *summaryRows) write(tx *database.Tx) {
+	for _, station := range rows.ids.ListStations() {
+		tx.Exec("REPLACE INTO stations VALUES (?, ?)", station, custody.AppendIDSet(nil, rows.ids.SelectStation(station)))
 	}
+	for _, t := range rows.totals {
+		tx.Exec("REPLACE INTO days VALUES (?, ?, ?, ?, ?, ?)", t.Day, t.Station, t.Outcome, t.FileCount, t.SizeBytes, t.SavedBytes)
+	}
+	for index, s := range rows.segments {
+		tx.Exec("REPLACE INTO segments VALUES (?, ?, ?, ?, ?, ?)", rows.firstSegment+index, s.startOffset, s.oldestTime, s.newestTime, s.stations[:], s.hasMarker)
+	}
+}
+
+// readRows reverses all calls of [summaryRows.write].
+func (s *summary) readRows(tx *database.Tx) (err error) {
+	var ids custody.IDSetBuilder
+	for row := range tx.Query("SELECT ids FROM stations") {
+		d := wire.NewDecoder(row.GetBytes(0))
+		ids.AddSet(custody.ReadIDSet(d))
+		err = cmp.Or(err, d.Finish())
+	}
+	s.ids = ids.Build()
+	for row := range tx.Query("SELECT day, station, outcome, file_count, size_bytes, saved_bytes FROM days WHERE outcome BETWEEN 0 AND ?", revised) {
+		group := DayGroup{fleet.NodeID(row.GetInt(1)), int(row.GetInt(0)), Outcome(row.GetInt(2))}
+		s.addTotal(group, Total{int(row.GetInt(3)), row.GetInt(4), row.GetInt(5)})
+	}
+	for row := range tx.Query("SELECT position, oldest_time, newest_time, stations, has_marker FROM segments ORDER BY number") {
+		read := segment{startOffset: row.GetInt(0), oldestTime: fleet.Time(row.GetInt(1)), newestTime: fleet.Time(row.GetInt(2)), hasMarker: row.GetBool(4)}
+		copy(read.stations[:], row.GetBytes(3))
+		s.segments = append(s.segments, read)
+	}
+	if len(s.segments) != (s.rowCount+segmentRows-1)/segmentRows {
+		return fmt.Errorf("the version table has %d segments for %d entries", len(s.segments), s.rowCount)
+	}
+	return err
+}
+
+func appendUnfinished(b []byte, unfinished map[PathKey][]int64) []byte {
+	return wire.AppendList(b, slices.SortedFunc(maps.Keys(unfinished), comparePaths), func(b []byte, path PathKey) []byte {
+		return wire.AppendList(wire.AppendBytes(wire.AppendUint32(b, path.Station), path.Path), unfinished[path], wire.AppendSize)
+	})
+}
+
+// readUnfinished reverses appendUnfinished into an empty summary.
+func readUnfinished(d *wire.Decoder) summary {
+	s := newSummary()
 	for range d.ReadCount() {
 		path := PathKey{fleet.NodeID(d.ReadUint32()), d.ReadString()}
 		s.unfinished[path] = wire.ReadList(d, (*wire.Decoder).ReadSize)
-	}
-	s.segments = wire.ReadList(d, func(d *wire.Decoder) segment {
-		return segment{d.ReadSize(), fleet.Time(d.ReadVarint()), fleet.Time(d.ReadVarint())}
-	})
-	if len(s.segments) != (s.rowCount+segmentRows-1)/segmentRows {
-		d.Failf("%d segments for %d entries", len(s.segments), s.rowCount)
 	}
 	return s
 }

@@ -31,6 +31,13 @@ CREATE TABLE contents (first_position INTEGER, content INTEGER, position INTEGER
 CREATE TABLE claims (
 	station INTEGER, name TEXT, epoch INTEGER, sequence INTEGER NOT NULL, position INTEGER NOT NULL,
 	PRIMARY KEY (station, name, epoch)) WITHOUT ROWID;
+CREATE TABLE stations (station INTEGER PRIMARY KEY, ids BLOB NOT NULL);
+CREATE TABLE days (
+	day INTEGER, station INTEGER, outcome INTEGER, file_count INTEGER NOT NULL, size_bytes INTEGER NOT NULL, saved_bytes INTEGER NOT NULL,
+	PRIMARY KEY (day, station, outcome)) WITHOUT ROWID;
+CREATE TABLE segments (
+	number INTEGER PRIMARY KEY, position INTEGER NOT NULL, oldest_time INTEGER NOT NULL, newest_time INTEGER NOT NULL,
+	stations BLOB NOT NULL, has_marker INTEGER NOT NULL);
 CREATE TABLE checkpoint (id INTEGER PRIMARY KEY, state BLOB NOT NULL)`}
 
 const (
@@ -59,13 +66,14 @@ type checkpoint struct {
 	summary summary
 }
 
+// encode omits the parts of the summary that have rows of their own.
 func (c *checkpoint) encode() []byte {
-	return appendSummary(wire.AppendList(nil, c.anchors, appendAnchor), &c.summary)
+	return appendUnfinished(wire.AppendList(nil, c.anchors, appendAnchor), c.summary.unfinished)
 }
 
 func decodeCheckpoint(encoded []byte) (checkpoint, error) {
 	d := wire.NewDecoder(encoded)
-	c := checkpoint{wire.ReadList(d, readAnchor), readSummary(d)}
+	c := checkpoint{wire.ReadList(d, readAnchor), readUnfinished(d)}
 	if len(c.anchors) == 0 {
 		d.Failf("no anchor")
 	}
@@ -88,7 +96,7 @@ func (t *table) load() (c checkpoint, err error) {
 		for row := range tx.Query("SELECT state FROM checkpoint") {
 			c, err = decodeCheckpoint(row.GetBytes(0))
 		}
-		return err
+		return cmp.Or(err, c.summary.readRows(tx))
 	})
 	return c, err
 }
@@ -152,10 +160,12 @@ func (t *table) appendOffsets(offsets []int64, k key) ([]int64, error) {
 
 // An update takes a table from one checkpoint to the next, in one transaction.
 type update struct {
-	checkpoint
-	log        *recordlog.Log
-	start, end int64 // of the entries in log, of which the table may have the first
-	claims     []claim
+	anchors           []anchor
+	encodedCheckpoint []byte
+	rows              summaryRows
+	log               *recordlog.Log
+	start, end        int64 // of the entries in log, of which the table may have the first
+	claims            []claim
 }
 
 // hasRoom keeps an update with entryCount entries from filling the disk under a delivery.
@@ -180,7 +190,8 @@ func (t *table) apply(u *update) error {
 				ON CONFLICT DO UPDATE SET sequence = excluded.sequence, position = excluded.position WHERE excluded.sequence >= sequence`,
 				c.Station, c.Path, c.position.Epoch, c.position.Sequence, c.offset)
 		}
-		tx.Exec("REPLACE INTO checkpoint VALUES (0, ?)", u.encode())
+		tx.Exec("REPLACE INTO checkpoint VALUES (0, ?)", u.encodedCheckpoint)
+		u.rows.write(tx)
 		var rows []pathRow
 		err := u.log.ScanRange(u.start, u.end, func(offset int64, record []byte) error {
 			entry, err := DecodeEntry(record)
