@@ -140,6 +140,12 @@ func TestPagesFollowADeliveryInChromium(t *testing.T) {
 		return runInBrowser(tab, chromedp.Evaluate[bool](`document.querySelector(".bars.secondary").getBBox().height > 0`))
 	})
 	tab.checkLayout("base")
+	for _, name := range []string{"stations", "fleet"} {
+		runInBrowser(tab, chromedp.Navigate(base.GetStatus().StatusURL+name))
+		runInBrowser(tab, chromedp.SendKeys("input[name=q]", "STAT\r"))
+		tab.waitForElement("#"+name, "station")
+		tab.checkLayout(name)
+	}
 }
 
 func TestBasePagesShowUploadsPushesAndGrowingFilesInChromium(t *testing.T) {

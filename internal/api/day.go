@@ -59,6 +59,9 @@ func (d *Day) AddFile(file File) {
 	}
 }
 
+// GetStart returns the acceptance of f, or else since when it has had data.
+func (f File) GetStart() time.Time { return cmp.Or(f.AcceptedAt, f.GrowingSince, f.ModifiedAt) }
+
 // ListDates returns the dates on which f counts, in ascending order. A delivered file counts on the date
 // of its acceptance. Any other also counts on the dates of which it is known to hold undelivered data: from
 // GrowingSince to its last modification, including a day that ended less than [ClosingTime] before either.
@@ -95,3 +98,11 @@ func ListDatesBetween(start, end time.Time) (dates []string) {
 
 // DaysEndpoint describes the files that match a query by day, in ascending order of date.
 var DaysEndpoint = Endpoint[FileQuery, []Day]{Name: "days"}
+
+// DayGrid has the states of the last [MaxSpanDays] days of each station.
+type DayGrid struct {
+	// Dates starts with today, and descends.
+	Dates []string
+	// States has, by the name of a station, its state on each of Dates back to its first data.
+	States map[string][]DayState
+}

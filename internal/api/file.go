@@ -6,6 +6,7 @@ import (
 
 	"courier/internal/fleet"
 	"courier/internal/format/display"
+	"courier/internal/storage/history"
 )
 
 // ListedStates are the states that [Node.ListFiles] can report.
@@ -124,15 +125,16 @@ const (
 	PatternSearch PatternMode = "search"
 )
 
-// Grouping lets a station list many pending files as one [File] that has [File.OtherFileCount].
+// Grouping lets a node list many files as one [File] that has [File.OtherFileCount], and may lack a path.
 type Grouping int
 
 // The values of [Grouping].
 const (
 	GroupNothing Grouping = iota
-	// GroupByAcceptance joins files that have the same state, and were accepted within seconds.
+	// GroupByAcceptance joins files that have the same state, and were accepted at about the same time. The base
+	// also replaces a large history with a sample of its last month.
 	GroupByAcceptance
-	// GroupByDates also requires the same [File.ListDates].
+	// GroupByDates requires the same [File.ListDates]. Of the other fields, only the counts and whether a file is pending are reliable.
 	GroupByDates
 )
 
@@ -154,12 +156,19 @@ type FileQuery struct {
 	SkipsVersionLookup bool `json:"-"`
 	// Grouping is for a query that selects all pending files of a station, in any order.
 	Grouping Grouping `json:"-"`
+	// CountsOn, unless zero, lets the node omit the undelivered files that do not count on the day that starts then.
+	CountsOn time.Time `json:"-"`
+	// Cursor, unless nil, lets a listing with IsNewestFirst stop within the history, or continue there.
+	Cursor *history.Cursor `json:"-"`
 	// IsNewestFirst reverses the order, which is otherwise the history and then the undelivered files.
 	IsNewestFirst bool `json:"newest_first,omitempty"`
 	// Since (inclusive) and Until (exclusive) bound the acceptance time.
 	Since time.Time `json:"since,omitzero"`
 	Until time.Time `json:"until,omitzero"`
 }
+
+// IsContinued reports whether an earlier listing has had the undelivered files.
+func (q FileQuery) IsContinued() bool { return q.Cursor != nil && q.Cursor.Position != 0 }
 
 // MatchesState reports whether file has the State, the ReasonCode and the stall that q selects. Only a
 // query for [fleet.FilePartial] matches a part.

@@ -26,6 +26,12 @@ type Status struct {
 	IsLimitedByDisk bool `json:"limited_by_disk,omitempty"`
 	PieceCount      int  `json:"piece_count"`
 	Backlog
+	// UnnamedFiles and UnnamedBytes sum those of [Delivery], which Backlog and Waiting lack.
+	UnnamedFiles int   `json:"unnamed_files,omitempty"`
+	UnnamedBytes int64 `json:"unnamed_bytes,omitempty"`
+	// IsCounting reports that a base is still reading a large catalogue after its start. Its pending files and bytes are
+	// then those that the stations have reported, and have no reasons.
+	IsCounting bool `json:"counting,omitempty"`
 	// Waiting divides the pending files by their reason.
 	Waiting []ReasonTotal `json:"waiting"`
 	// StalledFiles counts, at the base, the pending files that have stopped progressing despite contacts.

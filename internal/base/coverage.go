@@ -167,6 +167,13 @@ func (s *Service) pollCoverage(ctx context.Context) {
 	}
 }
 
+// getCoverages returns the result of the last updateCoverage.
+func (s *Service) getCoverages() map[fleet.NodeID]stationCoverage {
+	s.coverage.mutex.Lock()
+	defer s.coverage.mutex.Unlock()
+	return maps.Clone(s.coverage.byStation)
+}
+
 // updateCoverage merges the reports in the ledger, and returns a copy of the table. After a failed save the next call tries again.
 func (s *Service) updateCoverage() map[fleet.NodeID]stationCoverage {
 	table := &s.coverage

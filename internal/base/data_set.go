@@ -51,7 +51,7 @@ func (s *Service) addDataSet(file *api.File, encoded string) {
 	missing, station := s.listMissingMembers(set), fleet.ComputeNodeID(file.Station)
 	var problems custody.IDSet
 	if !missing.IsEmpty() {
-		lostIDs := slices.Collect(maps.Keys(s.exceptions.ListLostIDs(s.backlog.ListExceptionRecords())))
+		lostIDs := slices.Collect(maps.Keys(s.readExceptions().isLost))
 		problems = s.Node.ListSettled().Union(custody.NewIDSet(lostIDs...))
 	}
 	var undelivered *undeliveredList

@@ -13,6 +13,9 @@ import (
 	"courier/internal/storage/history"
 )
 
+// maxChartedEntries is the number of deliveries beyond which the charts use a sample.
+const maxChartedEntries = 100_000
+
 var reasonsByOutcome = map[history.Outcome]string{
 	history.Duplicate:   "identical to an earlier delivery",
 	history.Late:        "in versions/: a newer version has the path",
@@ -22,7 +25,9 @@ var reasonsByOutcome = map[history.Outcome]string{
 
 // ListFiles implements [role.Service].
 func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(api.File) error) error {
-	return s.QueryFiles(ctx, s.resolveDestination(query), s.listFiles, emit)
+	return s.QueryFiles(ctx, s.resolveDestination(query), func(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error {
+		return s.listFiles(ctx, filter, needsHistory, query, emit)
+	}, emit)
 }
 
 // ListDayTotals implements [role.Service].
@@ -30,16 +35,24 @@ func (s *Service) ListDayTotals() []history.DayTotal { return s.history.ListDayT
 
 // listFiles lists the delivered files and those that are staged or in a station's catalogue. A file
 // that is delivered meanwhile occurs once.
-func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error {
+func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, query api.FileQuery, emit func(api.File) error) error {
 	undelivered := s.readUndelivered(filter)
 	s.addExpiredLostFiles(undelivered)
-	growing := s.mergeGrowingFiles(undelivered)
+	var growing growthTable
+	if query.State != fleet.FileDelivered {
+		growing = s.mergeGrowingFiles(undelivered)
+	}
 	resent, archival := s.listResentFiles(), s.Node.GetArchival()
 	listUndelivered := func() error {
+		if query.IsContinued() {
+			return nil
+		} else if err := s.omitUnselectedRuns(ctx, undelivered, query); err != nil {
+			return err
+		}
 		baseFreeBytes, mayBeHeld := s.GetBaseFreeBytes(), s.Node.GetDeliveryScope() != node.DeliverAll
 		var files []undeliveredFile
 		var batch []api.File
-		return s.scanInBatches(undelivered.iterateAll, func(state *node.State, file undeliveredFile) {
+		return s.scanInBatches(s.selectFiles(undelivered, query), func(state *node.State, file undeliveredFile) {
 			files, batch = append(files, file), append(batch, s.describeUndelivered(state, archival, undelivered, file, baseFreeBytes))
 		}, func() error {
 			for index, file := range files {
@@ -50,7 +63,9 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 				} else if file.HasID() && resent.Contains(file.ID) {
 					described.Reason = api.ResentReason
 				}
-				if file.staged != nil {
+				if file.run != nil {
+					described.SizeBytes, described.OtherFileCount = file.run.TotalBytes, file.run.FileCount-1
+				} else if file.staged != nil {
 					s.addDataSet(described, file.staged.DataSet)
 				}
 				if err := emit(*described); err != nil {
@@ -73,6 +88,9 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 	}
 	listUnrecorded := func() error { return s.listUnrecorded(filter, resent, isListed, emit) }
 	listHistory := func() error {
+		if query.Grouping == api.GroupByAcceptance && s.history.CountCandidates(filter) > maxChartedEntries {
+			return s.listSampledDeliveries(ctx, emit)
+		}
 		return s.history.Scan(ctx, filter, func(entry *history.Entry) error {
 			if isListed(entry.ID) {
 				return nil

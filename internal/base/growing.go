@@ -47,14 +47,12 @@ func (s *Service) mergeGrowingFiles(l *undeliveredList) growthTable {
 		}
 	}
 	table.findVersions(slices.Values(files))
-	stations := map[fleet.NodeID]bool{}
+	pathsByStation := map[fleet.NodeID][]string{}
 	for key := range table {
-		stations[key.Station] = true
+		pathsByStation[key.Station] = append(pathsByStation[key.Station], key.Path)
 	}
-	for station := range stations {
-		ofStation := filter
-		ofStation.Station = station
-		table.findVersions(l.iterateOrdinary(ofStation))
+	for station, paths := range pathsByStation {
+		table.findVersions(l.describeEntries(l.view.IteratePaths(station, paths, filter, l.omitted)))
 	}
 	files = slices.DeleteFunc(files, func(file undeliveredFile) bool {
 		return file.state == fleet.FileChanging && s.dropOutdatedReport(table[getPathKey(file.Entry)])

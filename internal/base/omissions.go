@@ -46,8 +46,12 @@ func (s *Service) ListOmissions(context.Context) map[fleet.NodeID][]role.Omissio
 		}
 	}
 	known.named, known.delivered = view.CollectOrdinaryIDs().Union(custody.NewIDSet(namedIDs...)), known.delivered.Union(s.history.CollectIDs()).Union(s.listResentFiles())
+	exceptionsByStation := map[fleet.NodeID][]catalogue.Entry{}
+	for _, entry := range exceptions {
+		exceptionsByStation[entry.ID.Station] = append(exceptionsByStation[entry.ID.Station], entry)
+	}
 	for id, c := range coverages {
-		name := s.GetNodeName(id)
+		name, exceptions := s.GetNodeName(id), exceptionsByStation[id]
 		uncovered := role.Omission{Since: c.latest.Until.UTC(), Reason: name + " has not reported that it has read every watched path and named every file"}
 		if !c.hasCoverage {
 			uncovered.Reason += "; a station of release 0.3.0 or earlier needs an upgrade for that"
@@ -71,6 +75,11 @@ func (s *Service) ListOmissions(context.Context) map[fleet.NodeID][]role.Omissio
 
 // listGaps takes the result of countUnaccepted as namedCounts.
 func (k knownFiles) listGaps(days []catalogue.DayGap, namedCounts map[string]int, stationName string) (omissions []role.Omission) {
+	var all custody.IDSetBuilder
+	for _, day := range days {
+		all.AddSet(day.Undelivered)
+	}
+	exceedsCatalogue := all.Build().Subtract(k.settled).Len() > catalogue.MaxNamedMembers // Otherwise the names are on their way.
 	for _, day := range days {
 		addOmission := func(count int64, format string, omission role.Omission) {
 			if count > 0 {
@@ -83,7 +92,11 @@ func (k knownFiles) listGaps(days []catalogue.DayGap, namedCounts map[string]int
 		addOmission(unnamed.Intersect(k.settled).Len(), "%s of %s expired", role.Omission{IsCertain: true})
 		addOmission(int64(day.UnnamedCount-namedCounts[day.Date]), "%s of %s not accepted", role.Omission{IsCertain: true})
 		addOmission(pending.Intersect(k.named).Len(), "%s of %s not delivered yet", role.Omission{IsCertain: true, IsNamed: true})
-		addOmission(pending.Intersect(unnamed).Len(), "the catalogue still lacks %s of %s", role.Omission{})
+		if count := pending.Intersect(unnamed).Len(); exceedsCatalogue {
+			addOmission(count, "%s of %s not delivered yet", role.Omission{IsCertain: true, PendingCount: int(count)})
+		} else {
+			addOmission(count, "the catalogue still lacks %s of %s", role.Omission{})
+		}
 	}
 	return omissions
 }

@@ -8,6 +8,7 @@ import (
 	"courier/internal/api"
 	"courier/internal/base/arrival"
 	"courier/internal/base/progress"
+	"courier/internal/base/sample"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/monitor/diagnosis"
@@ -126,15 +127,14 @@ func (s *Service) waitForContact(ctx context.Context) (isConnected bool) {
 }
 
 // listPendingFiles returns the pending files in the forms that the two parts of an outlook need.
-func (s *Service) listPendingFiles() ([]progress.File, *arrivalSample) {
+func (s *Service) listPendingFiles() (_ []progress.File, runs []sample.PendingRun) {
 	var files progress.FileList
-	sample := s.newArrivalSample()
 	s.ScanPendingFiles(func(file diagnosis.File, result diagnosis.Result) {
 		level := result.BasePieceCount + min(result.DistinctPieceCount, int(file.K))
-		files.AddFile(progress.File{ID: file.ID, Level: uint16(level), IsInTransit: result.Reason == api.ReasonInTransit})
-		sample.addFile(file.ID, arrival.File{Station: file.ID.Station, AcceptedAt: file.AcceptedAt, Priority: file.Priority})
+		files.AddFile(progress.File{ID: file.ID, FollowerCount: uint32(file.MemberCount - 1), Level: uint16(level), IsInTransit: result.Reason == api.ReasonInTransit})
+		runs = append(runs, sample.PendingRun{First: file.ID, FileCount: file.MemberCount, AcceptedAt: file.AcceptedAt, Priority: file.Priority})
 	})
-	return files.Files, sample
+	return files.Files, runs
 }
 
 func (s *Service) updateOutlook(ctx context.Context) {

@@ -26,7 +26,11 @@ type undeliveredFile struct {
 	// staged is nil unless the base has blocks of the file.
 	staged        *store.PendingFile
 	isInCatalogue bool
+	// run is nil unless Entry stands for several files, and may lack its path.
+	run *backlog.Run
 }
+
+var noFilter history.Filter
 
 func (f undeliveredFile) isVersion() bool { return cmp.Or(f.Replaces, f.ID).IsFile() }
 
@@ -81,8 +85,8 @@ type undeliveredList struct {
 
 // readUndelivered takes a time that grows with the special files only.
 func (s *Service) readUndelivered(filter history.Filter) *undeliveredList {
-	stagedFiles, exceptions := s.store.ListPending(filter), s.backlog.ListExceptionRecords()
-	l := &undeliveredList{filter: filter, view: s.backlog.GetView(filter.Station), isLost: s.exceptions.ListLostIDs(exceptions)}
+	stagedFiles, exceptions := s.store.ListPending(filter), s.readExceptions()
+	l := &undeliveredList{filter: filter, view: s.backlog.GetView(filter.Station), isLost: exceptions.isLost}
 	s.Node.WithState(func(state *node.State) { l.acked, l.settled = state.Ledger.Delivered(), state.Ledger.Settled() })
 	l.recorded = s.history.CollectIDs()
 	indexes := map[manifest.FileID]int{}
@@ -107,7 +111,7 @@ func (s *Service) readUndelivered(filter history.Filter) *undeliveredList {
 		l.special = append(l.special, undeliveredFile{Entry: entry, state: fleet.FileAccepted, staged: &staged, isInCatalogue: l.view.HasOrdinary(entry.ID)})
 	}
 
-	for _, entry := range append(s.exceptions.ListEntries(exceptions, filter), l.view.ListDeltas(filter)...) {
+	for _, entry := range append(catalogue.SelectEntries(exceptions.entries, filter), l.view.ListDeltas(filter)...) {
 		l.markIfLost(&entry)
 		index, isKnown := indexes[entry.ID]
 		switch {
@@ -153,8 +157,12 @@ func (l *undeliveredList) describeEntry(entry *catalogue.Entry) (file undelivere
 
 // iterateOrdinary iterates over the files that are not special and match filter, which selects no more than l.filter.
 func (l *undeliveredList) iterateOrdinary(filter history.Filter) iter.Seq[undeliveredFile] {
+	return l.describeEntries(l.view.IterateOrdinary(filter, l.omitted))
+}
+
+func (l *undeliveredList) describeEntries(entries iter.Seq[*catalogue.Entry]) iter.Seq[undeliveredFile] {
 	return func(yield func(undeliveredFile) bool) {
-		for entry := range l.view.IterateOrdinary(filter, l.omitted) {
+		for entry := range entries {
 			l.markIfLost(entry)
 			if file, isListed := l.describeEntry(entry); isListed && !yield(file) {
 				return
@@ -261,19 +269,4 @@ func (s *Service) publishStagedFiles(pending []undeliveredFile) {
 		}
 	}
 	s.Node.WithState(func(state *node.State) { state.Ledger.PublishStagedFiles(custody.NewIDSet(ids...)) })
-}
-
-// ScanPendingFiles implements [role.Service]. It includes the files of which the base has no piece.
-func (s *Service) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result)) {
-	baseFreeBytes, latest, list := s.GetBaseFreeBytes(), s.outlook.Load(), s.readUndelivered(history.Filter{})
-	_ = s.scanInBatches(list.iterateAll, func(state *node.State, undelivered undeliveredFile) {
-		id, settled := undelivered.ID, state.Ledger.Settled()
-		isSettled := state.Ledger.Delivered().Contains(id) || settled.Contains(id) && !settled.Contains(manifest.MarkUnusable(id))
-		if undelivered.isPending() && undelivered.isVersion() && !isSettled {
-			file, result := list.findCarrier(state, undelivered, baseFreeBytes)
-			file.ID, file.SizeBytes, file.AcceptedAt = id, undelivered.SizeBytes, undelivered.AcceptedAt
-			_, file.IsStalled = latest.findStall(id)
-			visit(file, result)
-		}
-	}, func() error { return nil })
 }

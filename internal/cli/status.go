@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"courier/internal/api"
 	"courier/internal/format/display"
 )
+
+const maxListedInstruments = 12
 
 func newStatusCommand() *cobra.Command {
 	var isJSON, isBrief, isFleet bool
@@ -93,7 +96,16 @@ func printStatus(output io.Writer, status api.Status) error {
 	if !status.OldestPendingAt.IsZero() {
 		pending += ", the oldest accepted " + display.FormatAge(status.Time, status.OldestPendingAt)
 	}
+	if status.IsCounting {
+		pending += " by the stations' own counts; the base is still reading its catalogue"
+	}
+	if news := status.DescribeNews(); news != "" {
+		pending += "; " + news
+	}
 	printRow("Pending", "%s", pending)
+	if status.UnnamedFiles > 0 {
+		printRow("Also pending", "%s whose names have not arrived", formatFileTotal(status.UnnamedFiles, status.UnnamedBytes))
+	}
 	for _, total := range status.Waiting {
 		printRow("Waiting", "%s: %s [%s]", formatFileTotal(total.FileCount, total.SizeBytes), total.GetMessage(), total.Reason)
 	}
@@ -110,7 +122,12 @@ func printStatus(output io.Writer, status api.Status) error {
 		printRow("Watching", "%s: %d changing, %d refused, %d failed, %d ignored",
 			watch.Directory.Quote(), watch.ChangingFiles, watch.RefusedFiles, watch.FailedFiles, watch.IgnoredFiles)
 	}
-	for _, instrument := range status.Instruments {
+	instruments := status.Instruments
+	if len(instruments) > maxListedInstruments {
+		instruments = slices.SortedStableFunc(slices.Values(instruments), func(a, b api.Instrument) int { return a.NewestFileAt.Compare(b.NewestFileAt) })[:maxListedInstruments]
+		printRow("Watched", "%d directories, of which these have been silent longest", len(status.Instruments))
+	}
+	for _, instrument := range instruments {
 		printRow("Newest file", "%s/%s: %s", instrument.Station, api.Path(instrument.Prefix).Quote(), display.FormatAge(status.Time, instrument.NewestFileAt))
 	}
 	if status.RefusedFiles > 0 {
@@ -167,11 +184,17 @@ func printFleet(output io.Writer, status api.Status) error {
 		if member.HeldFiles > 0 {
 			notes = append(notes, "pieces of "+display.FormatCount(member.HeldFiles, "pending file"))
 		}
+		if member.NeededFiles > 0 {
+			notes = append(notes, fmt.Sprintf("needed for %s, last at %s", display.FormatCount(member.NeededFiles, "file"), member.LastPeer))
+		}
 		if applied := member.Applied.Describe(); applied != "" {
 			notes = append(notes, "pushes: "+display.EscapeControl(applied))
 		}
 		if backlog := member.Backlog; backlog != nil {
 			notes = append(notes, fmt.Sprintf("%d pending, %d unprotected, %d refused", backlog.PendingFiles, backlog.UnprotectedFiles, backlog.RefusedFiles))
+		}
+		if delivery := member.Delivery; delivery != nil && delivery.MedianLatencySeconds > 0 {
+			notes = append(notes, "median latency "+display.FormatDuration(time.Duration(delivery.MedianLatencySeconds)*time.Second))
 		}
 		fmt.Fprintln(table, strings.Join([]string{
 			member.Name, member.Role, string(member.State), display.FormatAge(status.Time, member.LastSeenAt),

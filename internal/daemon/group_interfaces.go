@@ -40,7 +40,7 @@ type servingBase struct {
 func (g *groupMember) publishBase(ctx context.Context, d *daemon, apiHandler http.Handler) {
 	mux := http.NewServeMux()
 	mux.Handle(apiPrefix+"/", http.StripPrefix(apiPrefix, apiHandler))
-	mux.Handle(pagePrefix+"/", http.StripPrefix(pagePrefix, d.newPageHandler()))
+	mux.Handle(pagePrefix+"/", http.StripPrefix(pagePrefix, d.pages))
 	serving := &servingBase{daemon: d, lifetime: ctx, handler: mux}
 	setServing := func(serving *servingBase, contactAddress string) {
 		g.servingMutex.Lock()

@@ -23,6 +23,7 @@ const (
 // monitoring is the daemon's monitor and the state of its status page.
 type monitoring struct {
 	monitor    *monitor.Monitor
+	pages      *statuspage.Handler
 	statusPage atomic.Pointer[listenResult] // nil if the page is disabled
 }
 
@@ -38,6 +39,7 @@ func (d *daemon) prepareMonitoring() {
 		ContactHook:      hook.Command{Arguments: d.Config.ContactHook, Directory: d.Directory, Timeout: contactHookTimeout},
 		ContactHookGuard: hook.OpenRestartGuard(d.FS, d.Directory, "contact_hook"),
 	})
+	d.pages = statuspage.NewHandler(d, d.getDriver(), d.Config.StatusListen)
 	if d.Config.StatusListen != "" {
 		d.bindStatusPage()
 	}
@@ -51,13 +53,10 @@ func (d *daemon) runMonitoring(ctx context.Context) {
 		group.Go(func() { d.notifySystemd(ctx) })
 	}
 	if d.Config.StatusListen != "" {
-		group.Go(func() { d.serveStatusPage(ctx, d.newPageHandler()) })
+		group.Go(func() { d.serveStatusPage(ctx, d.pages) })
 	}
 	group.Wait()
-}
-
-func (d *daemon) newPageHandler() http.Handler {
-	return statuspage.NewHandler(d, d.getDriver(), d.Config.StatusListen)
+	d.pages.Close()
 }
 
 func (d *daemon) bindStatusPage() {
@@ -118,4 +117,8 @@ func (d *daemon) ListVisits(_ context.Context, emit func(api.Visit) error) error
 
 func (d *daemon) ListDays(ctx context.Context, query api.FileQuery) ([]api.Day, error) {
 	return role.ListDays(ctx, d.Service, query)
+}
+
+func (d *daemon) ReadDayGrid(ctx context.Context) (api.DayGrid, error) {
+	return role.ReadDayGrid(ctx, d.Service)
 }

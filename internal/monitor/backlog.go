@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"time"
 
 	"courier/internal/api"
@@ -19,6 +20,8 @@ import (
 const (
 	// maxSynchronousFiles is the largest backlog that is diagnosed for each request.
 	maxSynchronousFiles = 2048
+	// maxAwaitedRecords is the largest catalogue for whose first diagnosis a request waits.
+	maxAwaitedRecords = 2048
 	// refreshInterval separates the background diagnoses of a larger backlog while the node changes.
 	refreshInterval = 10 * time.Second
 	// maxReportAge bounds the age of such a diagnosis on an idle node, where relays still become overdue.
@@ -31,11 +34,35 @@ type FileSource interface {
 	ListFiles(ctx context.Context, query api.FileQuery, emit func(api.File) error) error
 }
 
+// FleetSource is the [FileSource] of the base.
+type FleetSource interface {
+	// CountCatalogueRecords takes constant time. Each record has a pending file.
+	CountCatalogueRecords() int
+	// GetMemberCounts describes the bundles that the stations have announced.
+	GetMemberCounts() scheduler.MemberCounts
+	// ListDeliveries returns new values by station, with the delivered files and UnnamedFiles.
+	ListDeliveries() map[fleet.NodeID]*api.Delivery
+	// AddLatency takes constant time.
+	AddLatency(station fleet.NodeID, delivery *api.Delivery)
+}
+
+func (m *Monitor) countCatalogueRecords() int {
+	if source, isBase := m.Files.(FleetSource); isBase {
+		return source.CountCatalogueRecords()
+	}
+	return 0
+}
+
 // backlogReport is the part of the status whose cost is proportional to the pending files.
 type backlogReport struct {
 	diagnosis.Summary
 	warnings    []api.Warning
 	loadByRelay map[fleet.NodeID]relayLoad
+	// neededByRelay has [api.Member.NeededFiles].
+	neededByRelay map[fleet.NodeID]int
+	deliveries    map[fleet.NodeID]*api.Delivery // nil except at the base
+	// isCounting marks the empty report that stands in for the first.
+	isCounting bool
 	// createdAt and nodeChanged identify the state that the report describes.
 	createdAt   time.Time
 	nodeChanged <-chan struct{}
@@ -48,9 +75,12 @@ type relayLoad struct {
 }
 
 func (m *Monitor) buildBacklogReport() *backlogReport {
-	report := &backlogReport{createdAt: m.Clock.Now()}
+	report := &backlogReport{createdAt: m.Clock.Now(), neededByRelay: map[fleet.NodeID]int{}}
 	m.Node.WithState(func(s *node.State) { report.nodeChanged = s.Changed() })
-	m.Files.ScanPendingFiles(report.AddFile)
+	if source, isBase := m.Files.(FleetSource); isBase {
+		report.deliveries = source.ListDeliveries()
+	}
+	m.Files.ScanPendingFiles(report.addFile)
 	report.loadByRelay = m.measureRelayLoads()
 	// A relay's warnings would only repeat those of the base and the stations, and later.
 	if m.Node.Identity.Role != fleet.RoleRelay {
@@ -59,13 +89,33 @@ func (m *Monitor) buildBacklogReport() *backlogReport {
 	return report
 }
 
+func (r *backlogReport) addFile(file diagnosis.File, result diagnosis.Result) {
+	r.AddFile(file, result)
+	count := max(file.MemberCount, 1)
+	for _, relay := range result.NeededRelays {
+		r.neededByRelay[relay] += count
+	}
+	if r.deliveries == nil {
+		return
+	}
+	delivery := cmp.Or(r.deliveries[file.ID.Station], &api.Delivery{})
+	if acceptedAt := file.AcceptedAt.UTC(); delivery.PendingFiles == 0 || acceptedAt.Before(delivery.OldestPendingAt) {
+		delivery.OldestPendingAt = acceptedAt
+	}
+	delivery.PendingFiles += count
+	delivery.PendingBytes += file.SizeBytes
+	r.deliveries[file.ID.Station] = delivery
+}
+
 // getBacklogReport is exact, except that a large backlog is as of the last refresh.
 func (m *Monitor) getBacklogReport() *backlogReport {
 	if !m.isBacklogLarge() {
 		return m.buildBacklogReport()
 	}
 	report := m.largeBacklog.Load()
-	if report == nil {
+	if report == nil && m.countCatalogueRecords() > maxAwaitedRecords {
+		return &backlogReport{isCounting: true}
+	} else if report == nil {
 		report = m.buildBacklogReport()
 		m.largeBacklog.Store(report)
 	}
@@ -86,6 +136,9 @@ func (m *Monitor) refreshBacklogReport() {
 }
 
 func (m *Monitor) isBacklogLarge() bool {
+	if m.countCatalogueRecords() > maxSynchronousFiles {
+		return true
+	}
 	var storedCount, announcedCount int64
 	m.Node.WithState(func(s *node.State) {
 		storedCount = int64(s.Scheduler.FileCount())
@@ -119,6 +172,21 @@ func (m *Monitor) addBacklog(status *api.Status, report *backlogReport) {
 	}
 }
 
+// addStationTotals follows addBacklog and the list of members.
+func (m *Monitor) addStationTotals(status *api.Status, report *backlogReport) {
+	status.IsCounting = report.isCounting
+	for _, member := range status.Fleet {
+		if backlog := member.Backlog; backlog != nil && report.isCounting {
+			status.PendingFiles += backlog.PendingFiles
+			status.PendingBytes += backlog.PendingBytes
+		} else if member.Delivery != nil {
+			m.Files.(FleetSource).AddLatency(fleet.ComputeNodeID(member.Name), member.Delivery)
+			status.UnnamedFiles += member.Delivery.UnnamedFiles
+			status.UnnamedBytes += member.Delivery.UnnamedBytes
+		}
+	}
+}
+
 // GetStatusWithInventory returns the store's status. At a relay and at the base, it adds the number of
 // stored pieces, and as PendingFiles that of their files.
 func (m *Monitor) GetStatusWithInventory() api.Status {
@@ -149,6 +217,9 @@ func (m *Monitor) measureRelayLoads() map[fleet.NodeID]relayLoad {
 			records = append(records, s.Ledger.ListHolders(chunk)...)
 		}
 	})
+	if source, isBase := m.Files.(FleetSource); isBase {
+		maps.Copy(memberCounts, source.GetMemberCounts())
+	}
 	loadByRelay := map[fleet.NodeID]relayLoad{}
 	for _, record := range records {
 		holdings, load := record.Body.(*custody.Holdings), loadByRelay[record.Author]

@@ -87,7 +87,7 @@ func joinPeerNames(contacts []api.Contact) string {
 	for index, contact := range contacts {
 		names[index] = contact.Peer
 	}
-	return joinNames(names)
+	return display.JoinNames(names)
 }
 
 // estimateRemainingTime returns 0 unless this node is a relay and payload is moving.

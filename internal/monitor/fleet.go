@@ -7,6 +7,7 @@ import (
 	"courier/internal/api"
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/format/display"
 	"courier/internal/identity"
 	"courier/internal/monitor/diagnosis"
 	"courier/internal/node"
@@ -55,16 +56,27 @@ func (f fleetSnapshot) getNodeName(id fleet.NodeID) string {
 	return id.String()
 }
 
-func (f fleetSnapshot) listMembers(loadByRelay map[fleet.NodeID]relayLoad) []api.Member {
+func (f fleetSnapshot) listMembers(report *backlogReport) []api.Member {
 	members := []api.Member{}
 	for id, records := range f.nodes {
 		if id != f.self {
-			members = append(members, records.describeMember(loadByRelay[id]))
+			member := records.describeMember(report.loadByRelay[id])
+			if visits := records.profile.Visits; len(visits) > 0 && records.certificate.Role == fleet.RoleRelay {
+				member.LastPeer = f.getNodeName(visits[len(visits)-1].Peer)
+			}
+			member.NeededFiles = report.neededByRelay[id]
+			if report.deliveries != nil && records.certificate.Role == fleet.RoleStation {
+				member.Delivery = new(*cmp.Or(report.deliveries[id], &api.Delivery{}))
+				if backlog := member.Backlog; backlog != nil && backlog.PendingFiles > 0 {
+					member.Delivery.UnnamedBytes = backlog.PendingBytes / int64(backlog.PendingFiles) * int64(member.Delivery.UnnamedFiles)
+				}
+			}
+			members = append(members, member)
 		}
 	}
 	roleOrder := []string{"base", "station", "relay"}
 	slices.SortFunc(members, func(a, b api.Member) int {
-		return cmp.Or(slices.Index(roleOrder, a.Role)-slices.Index(roleOrder, b.Role), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(slices.Index(roleOrder, a.Role)-slices.Index(roleOrder, b.Role), display.CompareNames(a.Name, b.Name))
 	})
 	return members
 }

@@ -3,6 +3,7 @@ package monitor
 import (
 	"courier/internal/api"
 	"courier/internal/fleet"
+	"courier/internal/format/display"
 	"courier/internal/node"
 )
 
@@ -28,7 +29,7 @@ func (m *Monitor) listGossipWarnings() (warnings []api.Warning) {
 	}
 	if len(names) > 0 {
 		warnings = append(warnings, api.NewWarning("hints_refused",
-			"this node has no memory for all that %s reported about pending files, so its lists of files and holders are incomplete", joinNames(names)))
+			"this node has no memory for all that %s reported about pending files, so its lists of files and holders are incomplete", display.JoinNames(names)))
 	}
 	if oversizedCount > 0 {
 		warnings = append(warnings, api.NewWarning("record_too_large",

@@ -88,7 +88,11 @@ func (m *Monitor) Run(ctx context.Context) {
 
 // refreshPeriodically keeps the diagnosis of any backlog to a small share of one core.
 func (m *Monitor) refreshPeriodically(ctx context.Context) {
-	for pause := refreshInterval; ; {
+	pause := refreshInterval
+	if m.countCatalogueRecords() > maxAwaitedRecords {
+		pause = 0
+	}
+	for {
 		select {
 		case <-ctx.Done():
 			return
@@ -117,7 +121,8 @@ func (m *Monitor) GetStatus() api.Status {
 	m.addBacklog(&status, report)
 	m.addRemainingWork(&status)
 	snapshot := m.takeFleetSnapshot()
-	status.Fleet = snapshot.listMembers(report.loadByRelay)
+	status.Fleet = snapshot.listMembers(report)
+	m.addStationTotals(&status, report)
 	if m.Node.Identity.Role != fleet.RoleRelay {
 		status.Warnings = append(status.Warnings, listFleetWarnings(status.Fleet)...)
 		status.Warnings = append(status.Warnings, snapshot.listClockWarnings()...)

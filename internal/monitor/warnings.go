@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"courier/internal/api"
@@ -16,7 +15,6 @@ import (
 const (
 	quotaWarningFraction = 0.9
 	maxClockSkew         = 10 * time.Minute
-	maxListedNames       = 10
 )
 
 func listOwnWarnings(status api.Status, storeErrors map[string]error) []api.Warning {
@@ -41,29 +39,27 @@ func listOwnWarnings(status api.Status, storeErrors map[string]error) []api.Warn
 // listFleetWarnings summarizes the members that need an operator.
 func listFleetWarnings(members []api.Member) (warnings []api.Warning) {
 	var overdue, unhealthy []string
-	for _, member := range members {
+	var neededCount int
+	for _, member := range slices.SortedStableFunc(slices.Values(members), func(a, b api.Member) int { return b.NeededFiles - a.NeededFiles }) {
 		// A relay without a real-time clock is normal.
 		codes := slices.DeleteFunc(slices.Clone(member.WarningCodes), func(code string) bool { return code == "clock_skew" })
 		if member.State == api.MemberOverdue {
-			overdue = append(overdue, member.Name)
+			overdue, neededCount = append(overdue, member.Name), neededCount+min(member.NeededFiles, 1)
 		} else if member.State == api.MemberActive && len(codes) > 0 {
-			unhealthy = append(unhealthy, fmt.Sprintf("%s (%s)", member.Name, joinNames(codes)))
+			unhealthy = append(unhealthy, fmt.Sprintf("%s (%s)", member.Name, display.JoinNames(codes)))
 		}
 	}
 	if len(overdue) > 0 {
-		warnings = append(warnings, api.NewWarning("member_overdue", "%s overdue: %s", display.FormatCount(len(overdue), "node"), joinNames(overdue)))
+		var needed string
+		if neededCount > 0 {
+			needed = fmt.Sprintf("; needed pieces are on the first %d", neededCount)
+		}
+		warnings = append(warnings, api.NewWarning("member_overdue", "%s overdue: %s%s", display.FormatCount(len(overdue), "node"), display.JoinNames(overdue), needed))
 	}
 	if len(unhealthy) > 0 {
-		warnings = append(warnings, api.NewWarning("member_unhealthy", "problems reported by %s", joinNames(unhealthy)))
+		warnings = append(warnings, api.NewWarning("member_unhealthy", "problems reported by %s", display.JoinNames(unhealthy)))
 	}
 	return warnings
-}
-
-func joinNames(names []string) string {
-	if len(names) > maxListedNames {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
-	}
-	return strings.Join(names, ", ")
 }
 
 // listClockWarnings compares the clocks of the base and the stations, which never meet. A relay dates

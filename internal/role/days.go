@@ -1,7 +1,6 @@
 package role
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -17,12 +16,11 @@ import (
 func ListDays(ctx context.Context, service Service, query api.FileQuery) (days []api.Day, err error) {
 	// The reports are read first and the history last. A file that is announced or delivered meanwhile
 	// can then neither vanish nor make its day look complete too early.
-	reports := readStationReports(ctx, service, query.Station)
+	reports := readFleetReports(ctx, service, query.Station).selectStation(service.GetCore(), query.Station)
 	reports.hasPattern = query.Pattern != ""
 	table, missing := dayTable{byDate: map[string]*api.Day{}, start: reports.now}, missingData{}
 	scope := api.FileQuery{Pattern: query.Pattern, PatternMode: query.PatternMode, Station: query.Station}
-	err = listUndelivered(ctx, service, scope, func(file api.File) {
-		missing.addUndelivered(file)
+	err = readMissingData(ctx, service, scope, func(api.File) missingData { return missing }, func(file api.File) {
 		if query.MatchesState(&file) {
 			table.addFile(file)
 		}
@@ -30,16 +28,6 @@ func ListDays(ctx context.Context, service Service, query api.FileQuery) (days [
 	if err != nil {
 		return nil, err
 	}
-	lost, err := service.ListLost(ctx, scope)
-	if err != nil {
-		return nil, err
-	}
-	missing.addLost(lost)
-	unfinished, err := service.ListUnfinished(scope)
-	if err != nil {
-		return nil, err
-	}
-	missing.addUnfinished(unfinished)
 	isFiltered := query != api.FileQuery{Station: query.Station}
 	if isFiltered {
 		err = table.addDelivered(ctx, service, query)
@@ -50,6 +38,14 @@ func ListDays(ctx context.Context, service Service, query api.FileQuery) (days [
 		return nil, err
 	}
 
+	for _, omission := range reports.omissions {
+		if omission.PendingCount > 0 && !isFiltered {
+			table.ensureDay(omission.Date).PendingFiles += omission.PendingCount
+			if group := missing[omission.Date][causePending]; group != nil {
+				group.fileCount += omission.PendingCount
+			}
+		}
+	}
 	table.extendStart(query.Since)
 	table.extendStart(reports.oldest.coveredUntil)
 	for _, date := range table.listDates(reports.now) {
@@ -65,6 +61,29 @@ func ListDays(ctx context.Context, service Service, query api.FileQuery) (days [
 		}
 	}
 	return days, nil
+}
+
+// readMissingData adds each file of scope that makes a day incomplete to the result of selectData. It also visits the undelivered ones.
+func readMissingData(ctx context.Context, service Service, scope api.FileQuery, selectData func(api.File) missingData, visit func(api.File)) error {
+	err := listUndelivered(ctx, service, scope, func(file api.File) {
+		selectData(file).addUndelivered(file)
+		visit(file)
+	})
+	if err != nil {
+		return err
+	}
+	lost, err := service.ListLost(ctx, scope)
+	if err != nil {
+		return err
+	}
+	for _, file := range lost {
+		selectData(file).addLost(file)
+	}
+	unfinished, err := service.ListUnfinished(scope)
+	for _, file := range unfinished {
+		selectData(file).addUnfinished(file)
+	}
+	return err
 }
 
 // listUndelivered visits the files of scope that are neither delivered nor ignored. It reads only the days
@@ -131,7 +150,7 @@ func (t *dayTable) extendStart(instant time.Time) {
 }
 
 func (t *dayTable) addFile(file api.File) {
-	t.extendStart(cmp.Or(file.AcceptedAt, file.GrowingSince, file.ModifiedAt))
+	t.extendStart(file.GetStart())
 	for _, date := range file.ListDates() {
 		t.ensureDay(date).AddFile(file)
 	}
@@ -150,12 +169,16 @@ func (t *dayTable) addDelivered(ctx context.Context, service Service, query api.
 // addDayTotals is addDelivered for a query without a filter, for which the history's totals replace a scan.
 func (t *dayTable) addDayTotals(ctx context.Context, service Service, stationName string) error {
 	daysWithExpiries := listDaysWithExpiries(service)
+	var day *api.Day
+	station, dayNumber := fleet.ComputeNodeID(stationName), 0
 	for _, total := range service.ListDayTotals() {
-		if stationName != "" && total.Station != fleet.ComputeNodeID(stationName) || slices.Contains(daysWithExpiries, total.GetStart()) {
+		if stationName != "" && total.Station != station || slices.Contains(daysWithExpiries, total.GetStart()) {
 			continue
 		}
-		t.extendStart(total.GetStart())
-		day := t.ensureDay(api.FormatDate(total.GetStart()))
+		if day == nil || total.Day != dayNumber {
+			t.extendStart(total.GetStart())
+			day, dayNumber = t.ensureDay(api.FormatDate(total.GetStart())), total.Day
+		}
 		day.DeliveredFiles += total.FileCount
 		day.DeliveredBytes += total.SizeBytes
 	}

@@ -136,6 +136,30 @@ func (f *recorderFleet) expectDays(observer *roletest.Node, query api.FileQuery,
 	if !slices.Equal(actual, expected) {
 		f.t.Errorf("ListDays(%+v) =\n%s\nexpected\n%s", query, strings.Join(actual, "\n"), strings.Join(expected, "\n"))
 	}
+	f.expectGridToAgree()
+}
+
+// expectGridToAgree compares the base's grid with its list of days for each station.
+func (f *recorderFleet) expectGridToAgree() {
+	f.t.Helper()
+	grid, err := role.ReadDayGrid(f.t.Context(), f.base.Service)
+	f.requireSuccess(err)
+	for name, states := range grid.States {
+		days, err := role.ListDays(f.t.Context(), f.base.Service, api.FileQuery{Station: name})
+		f.requireSuccess(err)
+		var expected []api.DayState
+		for _, day := range slices.Backward(days) {
+			if slices.Contains(grid.Dates, day.Date) {
+				expected = append(expected, day.State)
+			}
+		}
+		if len(states) == len(expected)+1 { // The list omits a first day that has only data of a lost file.
+			expected = append(expected, api.DayIncomplete)
+		}
+		if !slices.Equal(states, expected) {
+			f.t.Errorf("the grid of %s is %v, expected %v from %+v", name, states, expected, days)
+		}
+	}
 }
 
 const (

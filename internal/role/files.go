@@ -92,6 +92,7 @@ func ParseFileQuery(query api.FileQuery) (history.Filter, error) {
 	}
 	filter := history.Filter{
 		Pattern: pattern, Since: query.Since, Until: query.Until, IsNewestFirst: query.IsNewestFirst, SkipsVersionLookup: query.SkipsVersionLookup,
+		IsMarker: query.IsMarker, Cursor: query.Cursor,
 	}
 	if query.Station != "" {
 		filter.Station = fleet.ComputeNodeID(query.Station)

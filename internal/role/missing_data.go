@@ -15,6 +15,8 @@ import (
 // missingData has the files that make a day incomplete, by date and by cause.
 type missingData map[string]map[string]*fileGroup
 
+const causePending = "not delivered yet"
+
 type fileGroup struct {
 	fileCount   int
 	exampleName string
@@ -24,7 +26,7 @@ func (m missingData) addUndelivered(file api.File) {
 	cause := string(file.State)
 	switch file.State {
 	case fleet.FileAccepted, fleet.FileProtected, fleet.FileReconciling:
-		cause = "not delivered yet"
+		cause = causePending
 	case fleet.FileChanging:
 		cause = "still being written"
 	default:
@@ -32,21 +34,17 @@ func (m missingData) addUndelivered(file api.File) {
 	m.addFile(file, file.ListDates(), cause)
 }
 
-// addLost adds the results of [Service.ListLost].
-func (m missingData) addLost(files []api.File) {
-	for _, file := range files {
-		file.State = fleet.FileAccepted // It counts on the dates of an undelivered file.
-		m.addFile(file, file.ListDates(), "missing at the base")
-	}
+// addLost adds a result of [Service.ListLost].
+func (m missingData) addLost(file api.File) {
+	file.State = fleet.FileAccepted // It counts on the dates of an undelivered file.
+	m.addFile(file, file.ListDates(), "missing at the base")
 }
 
-// addUnfinished adds the results of [Service.ListUnfinished], except on dates that are already incomplete.
-func (m missingData) addUnfinished(files []api.File) {
-	incomplete := maps.Clone(m)
-	for _, file := range files {
-		dates := api.ListDatesBetween(file.ModifiedAt.Add(-api.ClosingTime), file.ModifiedAt)
-		m.addFile(file, slices.DeleteFunc(dates, func(date string) bool { return incomplete[date] != nil }), "delivered only unfinished")
-	}
+// addUnfinished adds a result of [Service.ListUnfinished], except on dates that have another cause.
+func (m missingData) addUnfinished(file api.File) {
+	const cause = "delivered only unfinished"
+	dates := api.ListDatesBetween(file.ModifiedAt.Add(-api.ClosingTime), file.ModifiedAt)
+	m.addFile(file, slices.DeleteFunc(dates, func(date string) bool { return m[date] != nil && m[date][cause] == nil }), cause)
 }
 
 func (m missingData) addFile(file api.File, dates []string, cause string) {

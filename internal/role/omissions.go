@@ -19,14 +19,16 @@ type Omission struct {
 	IsCertain bool
 	// IsNamed states that the list has the files, but possibly on other dates. A pattern then decides without the omission.
 	IsNamed bool
-	Reason  string
+	// PendingCount is the number of files of Date whose names will not come before their data.
+	PendingCount int
+	Reason       string
 }
 
-func (o Omission) includesDay(start time.Time) bool {
+func (o *Omission) includesDay(start time.Time, date string) bool {
 	if o.Date != "" {
-		return o.Date == api.FormatDate(start)
+		return o.Date == date
 	}
-	return o.Since.Before(start.AddDate(0, 0, 1).Add(api.ClosingTime)) && (o.Until.IsZero() || !o.Until.Before(start))
+	return o.Since.Before(start.Add(24*time.Hour+api.ClosingTime)) && (o.Until.IsZero() || !o.Until.Before(start))
 }
 
 // OmissionLister is a [Service] that knows more about the days than it lists.

@@ -3,6 +3,7 @@ package role
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"courier/internal/format/display"
 	"courier/internal/identity"
 	"courier/internal/node"
-	"courier/internal/storage/history"
 )
 
 // stationReport says up to when this node knows all files of a station.
@@ -44,38 +44,85 @@ type stationReports struct {
 	hasPattern bool
 }
 
-// readStationReports considers every station that is not revoked, or only stationName unless that is empty.
-func readStationReports(ctx context.Context, service Service, stationName string) stationReports {
-	c, status := service.GetCore(), GetStoreStatus(service)
-	reports := stationReports{now: status.Time, oldest: stationReport{reason: "no station has reported yet"}}
-	for station, omissions := range listOmissions(ctx, service) {
-		if stationName == "" || station == fleet.ComputeNodeID(stationName) {
-			reports.omissions = append(reports.omissions, omissions...)
+// fleetReports is what a node knows of its stations at one time.
+type fleetReports struct {
+	status    api.Status
+	gap       HistoryGap
+	omissions map[fleet.NodeID][]Omission
+	// stations is empty except at the base, and includes the revoked ones.
+	stations []*reportingStation
+}
+
+type reportingStation struct {
+	*identity.Certificate
+	profile *custody.Profile
+	health  *custody.Health
+	// knownCount counts its files that are in the catalogue, or were accepted as late as its oldest pending one and are delivered.
+	knownCount int
+}
+
+// readFleetReports reads every station, or only stationName unless that is empty.
+func readFleetReports(ctx context.Context, service Service, stationName string) fleetReports {
+	c := service.GetCore()
+	f := fleetReports{status: GetStoreStatus(service), omissions: listOmissions(ctx, service)}
+	if c.Identity.Role != fleet.RoleBase {
+		return f
+	}
+	f.gap = service.GetHistoryGap()
+	totals, byID := service.ListDayTotals(), map[fleet.NodeID]*reportingStation{}
+	var records []*custody.Record
+	var delivered custody.IDSet
+	c.Node.WithState(func(state *node.State) {
+		records, delivered = state.Ledger.ListCatalogueRecords(), state.Ledger.Delivered()
+		for _, station := range ListCertificates(c.Node, state) {
+			if byID[station.ID] == nil && (station.Role == fleet.RoleStation && stationName == "" || station.Name == stationName) {
+				byID[station.ID] = &reportingStation{Certificate: station, profile: state.Ledger.GetProfile(station.ID), health: state.Ledger.GetHealth(station.ID)}
+				f.stations = append(f.stations, byID[station.ID])
+			}
 		}
+	})
+	for _, record := range records {
+		if announced, isCatalogue := record.Body.(*custody.Catalogue); isCatalogue && byID[record.Author] != nil {
+			byID[record.Author].knownCount += int(announced.Files.Subtract(delivered).SelectFiles().Len())
+		}
+	}
+	for _, total := range totals {
+		const secondsPerDay = 24 * 3600
+		station := byID[total.Station]
+		if station != nil && station.health != nil && station.health.Backlog != nil && fleet.Time(total.Day+1)*secondsPerDay > station.health.Backlog.OldestPendingAt {
+			station.knownCount += total.FileCount
+		}
+	}
+	return f
+}
+
+// selectStation considers every station that is not revoked, or only stationName unless that is empty.
+func (f fleetReports) selectStation(c *Core, stationName string) stationReports {
+	reports := stationReports{now: f.status.Time, oldest: stationReport{reason: "no station has reported yet"}, gap: f.gap}
+	if stationName != "" {
+		reports.omissions = slices.Clone(f.omissions[fleet.ComputeNodeID(stationName)])
+	} else {
+		reports.omissions = slices.Concat(slices.Collect(maps.Values(f.omissions))...)
 	}
 	slices.SortFunc(reports.omissions, func(a, b Omission) int { return strings.Compare(a.Reason, b.Reason) })
 	switch c.Identity.Role {
 	case fleet.RoleRelay:
 		reports.oldest.reason = "a relay knows only the files that it carries"
 	case fleet.RoleStation:
-		reports.limitCoverage(status.Time, "the day has not ended")
-		reports.checkWatches(status, c.Identity.Name, api.ListWarningCodes(status.Warnings))
+		reports.limitCoverage(f.status.Time, "the day has not ended")
+		reports.checkWatches(&f.status, c.Identity.Name, api.ListWarningCodes(f.status.Warnings))
 	default:
-		reports.gap = service.GetHistoryGap()
-		totals := service.ListDayTotals()
-		c.Node.WithState(func(state *node.State) {
-			for _, station := range ListCertificates(c.Node, state) {
-				if station.Role == fleet.RoleStation && !c.Node.Keyring.IsRevoked(station.ID) && stationName == "" || station.Name == stationName {
-					reports.addStation(status, state.Ledger, station, totals)
-				}
+		for _, station := range f.stations {
+			if station.Name == stationName || stationName == "" && !c.Node.Keyring.IsRevoked(station.ID) {
+				reports.addStation(&f.status, station)
 			}
-		})
+		}
 	}
 	return reports
 }
 
-func (r *stationReports) addStation(status api.Status, ledger *custody.Ledger, station *identity.Certificate, totals []history.DayTotal) {
-	profile, health := ledger.GetProfile(station.ID), ledger.GetHealth(station.ID)
+func (r *stationReports) addStation(status *api.Status, station *reportingStation) {
+	profile, health := station.profile, station.health
 	if profile == nil {
 		r.unreportedName = station.Name
 		return
@@ -85,28 +132,14 @@ func (r *stationReports) addStation(status api.Status, ledger *custody.Ledger, s
 		return
 	}
 	r.checkWatches(status, station.Name, health.WarningCodes)
-
-	// A report can overtake the catalogue, which is larger and travels on fewer relays. Each file that was
-	// pending at the station must be in the catalogue, or among the deliveries that were accepted as late.
-	oldestPendingAt := health.Backlog.OldestPendingAt.UTC()
-	knownCount := 0
-	for _, record := range ledger.ListCatalogueRecords() {
-		if announced, isCatalogue := record.Body.(*custody.Catalogue); isCatalogue && record.Author == station.ID {
-			knownCount += int(announced.Files.Subtract(ledger.Delivered()).SelectFiles().Len())
-		}
-	}
-	for _, total := range totals {
-		if total.Station == station.ID && total.GetStart().AddDate(0, 0, 1).After(oldestPendingAt) {
-			knownCount += total.FileCount
-		}
-	}
-	if unknownCount := health.Backlog.PendingFiles - knownCount; unknownCount > 0 && health.Backlog.OldestPendingAt > 0 {
-		r.limitCoverage(oldestPendingAt, fmt.Sprintf("the catalogue still lacks %s of %s", display.FormatCount(unknownCount, "pending file"), station.Name))
+	// A report can overtake the catalogue, which is larger and travels on fewer relays.
+	if unknownCount := health.Backlog.PendingFiles - station.knownCount; unknownCount > 0 && health.Backlog.OldestPendingAt > 0 {
+		r.limitCoverage(health.Backlog.OldestPendingAt.UTC(), fmt.Sprintf("the catalogue still lacks %s of %s", display.FormatCount(unknownCount, "pending file"), station.Name))
 	}
 }
 
 // checkWatches ends the coverage of a station that cannot read a watched directory at its last new data.
-func (r *stationReports) checkWatches(status api.Status, stationName string, warningCodes []string) {
+func (r *stationReports) checkWatches(status *api.Status, stationName string, warningCodes []string) {
 	for _, instrument := range status.Instruments {
 		if instrument.Station == stationName && slices.Contains(warningCodes, "watch_unreadable") {
 			r.limitCoverage(instrument.NewestFileAt, stationName+" cannot read a watched directory")
@@ -123,7 +156,7 @@ func (r *stationReports) limitCoverage(until time.Time, reason string) {
 // judgeDate returns the state of a day of which no file is known to be missing.
 func (r *stationReports) judgeDate(date string, isEmpty bool) (state api.DayState, reason string) {
 	start, err := time.Parse(time.DateOnly, date)
-	omittedState, omittedReason := r.applyOmissions(start)
+	omittedState, omittedReason := r.applyOmissions(start, date)
 	switch closedAt := start.AddDate(0, 0, 1).Add(api.ClosingTime); {
 	case err != nil:
 		return api.DayUnknown, "the times of these files are unknown"
@@ -152,11 +185,11 @@ func (r *stationReports) judgeDate(date string, isEmpty bool) (state api.DayStat
 }
 
 // applyOmissions returns the state that the omissions give the day that begins at start.
-func (r *stationReports) applyOmissions(start time.Time) (state api.DayState, reason string) {
+func (r *stationReports) applyOmissions(start time.Time, date string) (state api.DayState, reason string) {
 	state = api.DayComplete
-	for _, omission := range r.omissions {
-		switch {
-		case !omission.includesDay(start) || omission.IsNamed && r.hasPattern:
+	for index := range r.omissions {
+		switch omission := &r.omissions[index]; {
+		case !omission.includesDay(start, date) || omission.IsNamed && r.hasPattern:
 		case omission.IsCertain && !r.hasPattern:
 			return api.DayIncomplete, omission.Reason
 		default:

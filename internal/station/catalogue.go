@@ -23,8 +23,6 @@ const (
 	exceptionPauseFactor = 200
 	// catalogueTimeout limits how long a contact waits for the catalogue. The rest follows during it.
 	catalogueTimeout = 100 * time.Millisecond
-	// maxCataloguedMembers limits the pending members that the catalogue names. Every node that serves the station stores it.
-	maxCataloguedMembers = 1 << 14
 )
 
 // cataloguePublisher is the store's observer. It notes the files that the catalogue may lack.
@@ -56,7 +54,7 @@ func (p *cataloguePublisher) addMembers(pending custody.IDSet) {
 	defer p.mutex.Unlock()
 	p.members = p.members.Intersect(pending)
 	var added []manifest.FileID
-	roomCount := maxCataloguedMembers - int(p.members.Len())
+	roomCount := catalogue.MaxNamedMembers - int(p.members.Len())
 	for id := range pending.Subtract(p.members).All() {
 		if len(added) >= roomCount {
 			break

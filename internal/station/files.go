@@ -55,7 +55,7 @@ func (s *Service) ListDayTotals() []history.DayTotal { return s.store.ListDayTot
 func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, query api.FileQuery, emit func(api.File) error) error {
 	filter.SkipsVersionLookup = true // describeFile does not read Entry.IsSuperseded.
 	listing := s.store.StartListing(filter)
-	if query.State != "" && query.State != fleet.FileAccepted && query.State != fleet.FileProtected {
+	if query.IsMarker || query.State != "" && query.State != fleet.FileAccepted && query.State != fleet.FileProtected {
 		listing.OmitMembers()
 	}
 	emitFile := func(file *store.File) error { return emit(s.describeFile(file)) }
@@ -77,6 +77,9 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 			}
 		}
 		return listing.VisitPending(ctx, emitFile)
+	}
+	if query.IsContinued() {
+		return listSettled()
 	}
 	return role.ListInOrder(filter, listSettled, listPending, func() error { return s.listUnstoredFiles(filter, emit) })
 }

@@ -48,3 +48,14 @@ func (v View) IterateBundles(id manifest.FileID) iter.Seq[manifest.Header] {
 		}
 	}
 }
+
+// IterateMembers iterates over the announced bundles and their members, in no particular order.
+func (v View) IterateMembers(yield func(manifest.FileID, custody.IDSet) bool) {
+	for _, station := range v.stations {
+		for _, bundle := range station.announced {
+			if !yield(bundle.header.ID, bundle.members) {
+				return
+			}
+		}
+	}
+}

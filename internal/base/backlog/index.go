@@ -1,7 +1,7 @@
 // Package backlog answers the base's questions about the files that the stations' catalogues announce.
 //
-// The entries stay sealed in the ledger's records. Memory has a summary of each record, so a question opens only the
-// records that it concerns, and a listing holds a few of them at a time.
+// The paths stay sealed in the ledger's records. Memory has a summary of each record, so a report opens none, a search opens
+// only those that it concerns, and a listing holds a few of them at a time.
 package backlog
 
 import (
@@ -27,6 +27,9 @@ type Index struct {
 	mutex      sync.Mutex // guards the maps and each station's changes; taken last, also under the node's mutex
 	stations   map[fleet.NodeID]*stationIndex
 	exceptions map[*custody.Record]bool
+	// exceptionList is nil after a change of exceptions, and immutable.
+	exceptionList []*custody.Record
+	recordCount   int // of the catalogues
 }
 
 type stationIndex struct {
@@ -57,8 +60,12 @@ type summary struct {
 	// ids, first and last describe the ordinary entries.
 	ids         custody.IDSet
 	first, last position
-	deltas      []catalogue.Entry
-	bundles     []*announcedBundle
+	paths       history.PathFilter
+	// briefs encodes the ordinary entries in the order of their IDs, except the unusual ones.
+	briefs  []byte
+	unusual custody.IDSet
+	deltas  []catalogue.Entry
+	bundles []*announcedBundle
 }
 
 // isOrdinary reports whether entry is a version that depends on no other, and travels under its own ID.
@@ -92,12 +99,18 @@ func (x *Index) setRecord(record *custody.Record, isPresent bool) {
 	defer x.mutex.Unlock()
 	switch body := record.Body.(type) {
 	case *custody.Exceptions:
+		x.exceptionList = nil
 		if delete(x.exceptions, record); isPresent && body.Station == record.Author {
 			x.exceptions[record] = true
 		}
 	case *custody.Catalogue:
 		if body.First.Station != record.Author {
 			return
+		}
+		if isPresent {
+			x.recordCount++
+		} else {
+			x.recordCount--
 		}
 		station := x.stations[record.Author]
 		if station == nil {
@@ -112,11 +125,21 @@ func (x *Index) setRecord(record *custody.Record, isPresent bool) {
 	}
 }
 
-// ListExceptionRecords returns the stations' records of [custody.KindExceptions].
+// ListExceptionRecords returns the stations' records of [custody.KindExceptions]. It returns the same slice until they change.
 func (x *Index) ListExceptionRecords() []*custody.Record {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return slices.Collect(maps.Keys(x.exceptions))
+	if x.exceptionList == nil {
+		x.exceptionList = slices.Collect(maps.Keys(x.exceptions))
+	}
+	return x.exceptionList
+}
+
+// CountRecords returns the number of records of [custody.KindCatalogue], each of which has an unsettled file.
+func (x *Index) CountRecords() int {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.recordCount
 }
 
 // ListStations returns the stations that may have entries, in ascending order.
@@ -133,22 +156,34 @@ func (x *Index) openRecord(record *custody.Record, filter history.Filter) []cata
 
 func (x *Index) summarizeRecord(record *custody.Record) *summary {
 	s := &summary{record: record}
-	var ids []manifest.FileID
-	for _, entry := range x.openRecord(record, history.Filter{}) {
+	ordinary := x.openRecord(record, history.Filter{})
+	ordinary = slices.DeleteFunc(ordinary, func(entry catalogue.Entry) bool {
 		if entry.ID.IsBundle() {
 			s.bundles = append(s.bundles, newAnnouncedBundle(&entry))
-			continue
-		}
-		if !isOrdinary(&entry) {
+		} else if !isOrdinary(&entry) {
 			s.deltas = append(s.deltas, entry)
-			continue
 		}
-		if s.last = getPosition(&entry); ids == nil {
-			s.first = s.last
-		}
-		ids = append(ids, entry.ID)
+		return !isOrdinary(&entry)
+	})
+	if len(ordinary) == 0 {
+		return s
 	}
-	s.ids = custody.NewIDSet(ids...)
+	s.first, s.last = getPosition(&ordinary[0]), getPosition(&ordinary[len(ordinary)-1])
+	slices.SortFunc(ordinary, func(a, b catalogue.Entry) int { return a.ID.Compare(b.ID) })
+	var ids, unusual custody.IDSetBuilder
+	var previous brief
+	probe, briefs := make(history.Probe, 0, 256), make([]byte, 0, 1024)
+	for index := range ordinary {
+		entry := &ordinary[index]
+		ids.AddRange(entry.ID, 1)
+		s.paths.Add(history.AppendPathProbe(probe, entry.Path))
+		if entry.State != fleet.FileAccepted || entry.Reason != "" || catalogue.LocateRange(entry.ID) != record.Body.(*custody.Catalogue).First {
+			unusual.AddRange(entry.ID, 1)
+		} else {
+			briefs = appendBrief(briefs, &previous, entry)
+		}
+	}
+	s.ids, s.unusual, s.briefs = ids.Build(), unusual.Build(), slices.Clone(briefs)
 	return s
 }
 

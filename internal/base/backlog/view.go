@@ -18,38 +18,29 @@ import (
 
 // A stationView is immutable.
 type stationView struct {
-	ranges []*summary // those with ordinary entries, by their first
-	ids    custody.IDSet
-	deltas []catalogue.Entry
+	ranges       []*summary // those with ordinary entries, by their first
+	ids, unusual custody.IDSet
+	announced    []*announcedBundle
+	deltas       []catalogue.Entry
 	// bundles has the bundles with members in each range of [catalogue.LocateRange].
 	bundles map[manifest.FileID][]*announcedBundle
 }
 
 func (s *stationIndex) buildView() *stationView {
 	view := &stationView{}
-	var sets []custody.IDSet
-	var bundles []*announcedBundle
+	var ids, unusual custody.IDSetBuilder
 	for _, r := range s.ranges {
-		bundles = append(bundles, r.bundles...)
+		view.announced = append(view.announced, r.bundles...)
 		if view.deltas = append(view.deltas, r.deltas...); !r.ids.IsEmpty() {
-			view.ranges, sets = append(view.ranges, r), append(sets, r.ids)
+			view.ranges = append(view.ranges, r)
+			ids.AddSet(r.ids)
+			unusual.AddSet(r.unusual)
 		}
 	}
 	slices.SortFunc(view.ranges, func(a, b *summary) int { return a.first.compare(b.first) })
-	view.ids = uniteSets(sets)
-	view.indexBundles(bundles)
+	view.ids, view.unusual = ids.Build(), unusual.Build()
+	view.indexBundles(view.announced)
 	return view
-}
-
-// uniteSets halves its input, because each union copies both sets.
-func uniteSets(sets []custody.IDSet) custody.IDSet {
-	switch len(sets) {
-	case 0:
-		return custody.IDSet{}
-	case 1:
-		return sets[0]
-	}
-	return uniteSets(sets[:len(sets)/2]).Union(uniteSets(sets[len(sets)/2:]))
 }
 
 // A View is the catalogue at one time. An entry is a delta if it is a part, has a reference or replaces a version, and is
@@ -109,11 +100,35 @@ func (v View) HasOrdinary(id manifest.FileID) bool {
 
 // CollectOrdinaryIDs opens no record.
 func (v View) CollectOrdinaryIDs() custody.IDSet {
-	var sets []custody.IDSet
+	return v.uniteStations(func(station *stationView) custody.IDSet { return station.ids })
+}
+
+func (v View) uniteStations(getIDs func(*stationView) custody.IDSet) custody.IDSet {
+	var ids custody.IDSetBuilder
 	for _, station := range v.stations {
-		sets = append(sets, station.ids)
+		ids.AddSet(getIDs(station))
 	}
-	return uniteSets(sets)
+	return ids.Build()
+}
+
+// IteratePaths iterates over ordinary entries of station, including every one that has one of paths, in no particular order.
+func (v View) IteratePaths(station fleet.NodeID, paths []string, filter history.Filter, omitted custody.IDSet) iter.Seq[*catalogue.Entry] {
+	return func(yield func(*catalogue.Entry) bool) {
+		probes := make([]history.Probe, len(paths))
+		for index, path := range paths {
+			probes[index] = history.AppendPathProbe(nil, path)
+		}
+		for _, r := range cmp.Or(v.stations[station], &stationView{}).ranges {
+			if !r.paths.PassesAny(probes) {
+				continue
+			}
+			for _, entry := range v.index.openRecord(r.record, filter) {
+				if isOrdinary(&entry) && !omitted.Contains(entry.ID) && !yield(&entry) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // A cursor is the rest of the entries of one record, which is opened when its turn comes.
@@ -175,13 +190,17 @@ func (v View) selectRanges(filter history.Filter, omitted custody.IDSet) *cursor
 		h.sign = -1
 	}
 	onlyID, hasID := filter.Pattern.GetID()
-	for id, station := range v.stations {
-		if filter.Station != 0 && filter.Station != id {
+	stations := v.stations
+	if filter.Station != 0 {
+		stations = map[fleet.NodeID]*stationView{filter.Station: cmp.Or(v.stations[filter.Station], &stationView{})}
+	}
+	for id, station := range stations {
+		omitted, probes := omitted.SelectStation(id), filter.Pattern.ListProbes(id)
+		if omitted.ContainsAll(station.ids) || hasID && id != onlyID.Station {
 			continue
 		}
-		omitted := omitted.SelectStation(id)
 		for _, r := range station.ranges {
-			if !filter.OverlapsPeriod(r.first.acceptedAt, r.last.acceptedAt) || hasID && !r.ids.Contains(onlyID) || containsAll(omitted, r.ids) {
+			if !filter.OverlapsPeriod(r.first.acceptedAt, r.last.acceptedAt) || hasID && !r.ids.Contains(onlyID) || !r.paths.PassesAny(probes) || omitted.ContainsAll(r.ids) {
 				continue
 			}
 			c := &cursor{next: r.first, sealed: r}
@@ -193,14 +212,4 @@ func (v View) selectRanges(filter history.Filter, omitted custody.IDSet) *cursor
 	}
 	heap.Init(h)
 	return h
-}
-
-// containsAll takes a time that hardly depends on the size of set.
-func containsAll(set, ids custody.IDSet) bool {
-	for first, last := range ids.Ranges() {
-		if !set.ContainsRange(first, int(last.Sequence-first.Sequence)+1) {
-			return false
-		}
-	}
-	return true
 }

@@ -39,12 +39,12 @@ type FileList struct {
 	lastIndexes map[fleet.NodeID]int
 }
 
-// AddFile adds one file that has no followers.
+// AddFile adds a file and its followers.
 func (l *FileList) AddFile(file File) {
 	if index, exists := l.lastIndexes[file.ID.Station]; exists {
 		last := &l.Files[index]
 		if file.ID == addToID(last.ID, last.FollowerCount+1) && file.Level == last.Level && file.IsInTransit == last.IsInTransit {
-			last.FollowerCount++
+			last.FollowerCount += 1 + file.FollowerCount
 			return
 		}
 	} else if l.lastIndexes == nil {
@@ -176,4 +176,10 @@ func (t *Tracker) CountFiles() (fileCount int) {
 		fileCount += int(r.fileCount)
 	}
 	return fileCount
+}
+
+// CountAlike returns the number of IDs from id on that have the same result of [Tracker.FindStall].
+func (t *Tracker) CountAlike(id manifest.FileID) int {
+	_, _, sameCount := t.findProgress(id)
+	return int(min(sameCount, math.MaxInt32))
 }

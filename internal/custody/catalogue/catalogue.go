@@ -23,6 +23,7 @@ const (
 	domain = "courier catalogue 1\x00"
 	// maxPlaintextBytes limits the entries of one record before compression.
 	maxPlaintextBytes = 2 << 20
+	minEntryBytes     = 11
 	// referenceFlag is added to the byte of Entry.K.
 	referenceFlag = 0x80
 	// replacementFlag is added to the byte of Entry.LossTolerance, and announces Entry.Replaces.
@@ -106,6 +107,9 @@ var compressors = sync.Pool{New: func() any {
 	return writer
 }}
 
+// A decompressor allocates about 40 kB, which is ten times the entries of a range.
+var decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+
 // sealEntries encodes as many entries of station as fit in one record.
 func sealEntries(station fleet.NodeID, entries []Entry, baseKey hpke.PublicKey) ([]byte, error) {
 	return SealText(domain, station, encodeEntries(entries), baseKey)
@@ -143,7 +147,12 @@ func OpenText(domain string, author fleet.NodeID, sealed []byte, baseKey hpke.Pr
 	if err != nil {
 		return nil, err
 	}
-	return io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), maxPlaintextBytes+1))
+	decompressor, plaintext := decompressors.Get().(io.Reader), bytes.NewBuffer(make([]byte, 0, min(8*len(compressed), maxPlaintextBytes)+bytes.MinRead))
+	defer decompressors.Put(decompressor)
+	if err = decompressor.(flate.Resetter).Reset(bytes.NewReader(compressed), nil); err == nil {
+		_, err = plaintext.ReadFrom(io.LimitReader(decompressor, maxPlaintextBytes+1))
+	}
+	return plaintext.Bytes(), err
 }
 
 // encodeEntries writes IDs and times as differences, which repeat and so compress well.
@@ -180,7 +189,7 @@ func decodeEntries(station fleet.NodeID, plaintext []byte) ([]Entry, error) {
 	if len(plaintext) > maxPlaintextBytes {
 		d.Failf("entries exceed %d bytes", maxPlaintextBytes)
 	}
-	var entries []Entry
+	entries := make([]Entry, 0, min(len(plaintext)/minEntryBytes, RangeSize))
 	entry := Entry{ID: manifest.FileID{Station: station}}
 	for d.Len() > 0 && d.Err() == nil {
 		entry.State = encodedStates[d.ReadBounded(uint64(len(encodedStates)-1))]

@@ -44,6 +44,7 @@ func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) [
 
 	var matches []Entry
 	for _, record := range opened {
+		matches = slices.Grow(matches, len(record.entries))
 		for _, entry := range record.entries {
 			if entry.State == fleet.FileSourceLost || !entry.matchesFilter(filter) {
 				continue
@@ -55,8 +56,10 @@ func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) [
 		}
 	}
 	slices.SortFunc(matches, func(a, b Entry) int {
-		return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID),
-			CompareStates(b.State, a.State), strings.Compare(a.Path, b.Path))
+		if order := cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID)); order != 0 {
+			return order
+		}
+		return cmp.Or(CompareStates(b.State, a.State), strings.Compare(a.Path, b.Path))
 	})
 	return slices.CompactFunc(matches, func(a, b Entry) bool {
 		return a.ID == b.ID && a.HasID() && b.HasID() && (a.State == StateUnavailable) == (b.State == StateUnavailable)
@@ -131,4 +134,14 @@ func (e *Entry) matchesFilter(filter history.Filter) bool {
 		filter.Since = time.Time{}
 	}
 	return filter.Matches(cmp.Or(e.Replaces, e.ID), e.AcceptedAt, e.Path)
+}
+
+// SelectEntries returns a copy of those results of [Reader.ListEntries] that match filter.
+func SelectEntries(entries []Entry, filter history.Filter) (matches []Entry) {
+	for index := range entries {
+		if entries[index].matchesFilter(filter) {
+			matches = append(matches, entries[index])
+		}
+	}
+	return matches
 }

@@ -40,7 +40,9 @@ type Result struct {
 	// IsExposed reports that the relays that are not missing cannot rebuild the file.
 	IsExposed bool
 	// Holders includes the missing relays.
-	Holders        []scheduler.Holder
+	Holders []scheduler.Holder
+	// NeededRelays are those missing relays that have pieces which the base and all others lack, if those have too few.
+	NeededRelays   []fleet.NodeID
 	BasePieceCount int
 	// DistinctPieceCount counts the indexes at the base or on a relay that is not missing.
 	DistinctPieceCount int
@@ -63,6 +65,11 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 		IsProtected: !file.IsSealed && !file.HasReference && s.IsProtected(file.Header),
 		IsExposed:   lacksBytes || available.Len() < int(file.K), Holders: holders,
 		BasePieceCount: base.Indexes.Len(), DistinctPieceCount: available.Union(base.Indexes).Len(),
+	}
+	for _, holder := range holders {
+		if reachable := available.Union(base.Indexes); base.CountMissing(file.K, available) > 0 && !holder.Indexes.Subtract(reachable).IsEmpty() {
+			result.NeededRelays = append(result.NeededRelays, holder.ID)
+		}
 	}
 	switch {
 	case file.IsBlocked:

@@ -101,6 +101,18 @@ func (w writer) writeMember() {
 	if member.Backlog != nil {
 		w.writeBacklog(member.Backlog)
 	}
+	if member.NeededFiles > 0 {
+		w.writeGauge("needed_files", "Pending files that lack pieces which this missing relay has.", float64(member.NeededFiles))
+	}
+	if delivery := member.Delivery; delivery != nil {
+		w.writeGauge("undelivered_files", "The station's files that the base knows of and lacks.", float64(delivery.CountUndelivered()))
+		w.writeCounter("station_delivered_bytes_total", "Size of the station's delivered files.", delivery.DeliveredBytes)
+		if delivery.SlowLatencySeconds > 0 {
+			const help = "Time from acceptance to delivery, in the last 30 days."
+			w.writeGauge("latency_seconds", help, float64(delivery.MedianLatencySeconds), "percentile", "50")
+			w.writeGauge("latency_seconds", help, float64(delivery.SlowLatencySeconds), "percentile", "90")
+		}
+	}
 }
 
 func (w writer) writeBacklog(backlog *api.Backlog) {

@@ -31,8 +31,7 @@ func TestFilesAtRiskIncludeEveryUnacceptedFile(t *testing.T) {
 		3:    {},
 		1807: {Role: "base", Fleet: []api.Member{{Name: "north", Backlog: &api.Backlog{RefusedFiles: 1805}}}},
 	} {
-		var cache fileSummaryCache
-		if count := cache.getSummary(t.Context(), source, status).AtRiskCount; count != expectedCount {
+		if count := summarizeFiles(t.Context(), source, status).AtRiskCount; count != expectedCount {
 			t.Errorf("AtRiskCount = %d with the fleet %+v, expected %d", count, status.Fleet, expectedCount)
 		}
 	}

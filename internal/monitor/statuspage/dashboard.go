@@ -1,29 +1,64 @@
 package statuspage
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"courier/internal/api"
 	"courier/internal/format/display"
 )
 
-// timelineWidth is the width of the SVG view box of a member's contacts.
-const timelineWidth = 300
+const (
+	// timelineWidth is the width of the SVG view box of a member's contacts.
+	timelineWidth = 300
+	// The dashboard lists this many stations and nodes.
+	dashboardStationCount, dashboardNodeCount = 12, 20
+)
+
+// overview is the part of the dashboard whose cost grows with the files and the contacts.
+type overview struct {
+	CountedAt time.Time
+	// Files is nil on a relay, which knows neither paths nor deliveries.
+	Files  *fileSummary
+	Charts []chart
+	axis   timeAxis
+	visits []api.Visit
+	err    error
+}
 
 // dashboard is the data of dashboard.html.
 type dashboard struct {
 	api.Status
-	// Files is nil on a relay, which knows neither paths nor deliveries.
-	Files                        *fileSummary
-	Charts                       []chart
+	// overview is empty while the first is being computed.
+	overview
 	RelayCount, ActiveRelayCount int
-	// Timelines holds SVG path data by member name and by the role of the other node.
-	Timelines map[string]map[string]string
+	// Stations is nil except at the base.
+	Stations, Nodes *memberList
+}
+
+// IsOutdated reports that the overview is missing, or older than a reader would assume.
+func (d dashboard) IsOutdated() bool { return d.Time.Sub(d.CountedAt) > maxCacheTime+time.Minute }
+
+// CountUndelivered returns the pending files, whether or not the base has their names.
+func (d dashboard) CountUndelivered() int {
+	if d.Files == nil || d.IsOutdated() {
+		return d.PendingFiles + d.UnnamedFiles
+	}
+	return d.Files.InTransitCount + d.UnnamedFiles
+}
+
+// SumUndeliveredBytes returns their size.
+func (d dashboard) SumUndeliveredBytes() int64 {
+	if d.Files == nil || d.IsOutdated() {
+		return d.PendingBytes + d.UnnamedBytes
+	}
+	return d.Files.InTransitBytes + d.UnnamedBytes
 }
 
 // ListNewestPushes returns the push history in descending order.
@@ -33,7 +68,7 @@ func (d dashboard) ListNewestPushes() []api.Push {
 	return pushes
 }
 
-func (h *handler) renderDashboard(request *http.Request, output io.Writer, status api.Status) error {
+func (h *Handler) renderDashboard(request *http.Request, output io.Writer, status api.Status) error {
 	ctx, page := request.Context(), dashboard{Status: status}
 	for _, member := range status.Fleet {
 		if member.Role == "relay" {
@@ -43,30 +78,70 @@ func (h *handler) renderDashboard(request *http.Request, output io.Writer, statu
 			}
 		}
 	}
-	var visits []api.Visit
-	earliest := status.Time.Unix()
-	err := h.source.ListVisits(ctx, func(visit api.Visit) error {
-		if status.Time.Sub(visit.StartedAt) < maxWindow {
+	var group sync.WaitGroup
+	if status.Role == "base" {
+		group.Go(func() { page.Stations = h.listStations(ctx, &status, nil, dashboardStationCount) })
+	}
+	latest := h.overview.getValue(ctx, &h.tasks, &status, func(ctx context.Context) *overview { return h.computeOverview(ctx, status) })
+	group.Wait()
+	page.Nodes = newMemberList(&status, "fleet", "", nil)
+	if page.Nodes.selectPage(dashboardNodeCount); latest != nil {
+		if page.overview = *latest; latest.err != nil {
+			return latest.err
+		}
+		page.Nodes.addTimelines(latest.axis, latest.visits)
+	}
+	return h.templates.ExecuteTemplate(output, "dashboard.html", page)
+}
+
+// listRecentVisits also returns the Unix time of the first, or else of now.
+func (h *Handler) listRecentVisits(ctx context.Context, now time.Time) (visits []api.Visit, earliest int64, err error) {
+	earliest = now.Unix()
+	err = h.source.ListVisits(ctx, func(visit api.Visit) error {
+		if now.Sub(visit.StartedAt) < maxWindow {
 			visits, earliest = append(visits, visit), min(earliest, visit.StartedAt.Unix())
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
+	return visits, earliest, err
+}
+
+func (h *Handler) computeOverview(ctx context.Context, status api.Status) *overview {
+	visits, earliest, err := h.listRecentVisits(ctx, status.Time)
+	o := &overview{CountedAt: status.Time, err: err}
 	if status.Role != "relay" {
-		page.Files = h.files.getSummary(ctx, h.source, status)
-		for _, span := range page.Files.spans {
+		o.Files = summarizeFiles(ctx, h.source, status)
+		for _, span := range o.Files.spans {
 			earliest = min(earliest, span.acceptedAt)
 		}
 	}
-	axis := newTimeAxis(earliest, status.Time.Unix())
-	visits = slices.DeleteFunc(visits, func(visit api.Visit) bool { return !axis.containsTime(visit.StartedAt.Unix()) })
-	if page.Files != nil {
-		page.Charts = []chart{newBacklogChart(axis, page.Files.spans), newLatencyChart(axis, page.Files.spans, status.Role)}
+	o.axis = newTimeAxis(earliest, status.Time.Unix())
+	o.visits = slices.DeleteFunc(visits, func(visit api.Visit) bool { return !o.axis.containsTime(visit.StartedAt.Unix()) })
+	if o.Files != nil {
+		o.Charts = []chart{newBacklogChart(o.axis, o.Files.spans), newLatencyChart(o.axis, o.Files.spans, status.Role)}
+		o.Charts[0].markUnreported(o.axis, status)
+		o.Files.spans = nil
 	}
-	page.Charts, page.Timelines = append(page.Charts, newContactChart(axis, visits)), drawTimelines(axis, visits)
-	return h.templates.ExecuteTemplate(output, "dashboard.html", page)
+	o.Charts = append(o.Charts, newContactChart(o.axis, o.visits))
+	return o
+}
+
+// markUnreported shades the time since the oldest report of an active station, in which the base knows only a part of the backlog.
+func (c *chart) markUnreported(axis timeAxis, status api.Status) {
+	if status.UnnamedFiles > 0 {
+		c.Series[0].Name = "named, not yet delivered"
+	}
+	since := status.Time
+	for _, member := range status.Fleet {
+		if member.Role == "station" && member.State == api.MemberActive && !member.ReportedAt.IsZero() && member.ReportedAt.Before(since) {
+			since = member.ReportedAt
+		}
+	}
+	if status.DescribeNews() != "" && since.Before(status.Time) {
+		x := plotLeft + plotWidth*float64(max(since.Unix()-axis.start, 0))/float64(axis.getSeconds())
+		shade := series{Name: "not all reported yet", Class: "unreported", Path: fmt.Sprintf("M%.1f %gv-%gH%gV%gz", x, plotBottom, plotHeight, plotLeft+plotWidth, plotBottom)}
+		c.Series = append(c.Series, shade)
+	}
 }
 
 func newBacklogChart(axis timeAxis, spans []fileSpan) chart {
@@ -85,19 +160,30 @@ func newBacklogChart(axis timeAxis, spans []fileSpan) chart {
 }
 
 func newLatencyChart(axis timeAxis, spans []fileSpan, role string) chart {
-	latenciesByBucket := make([][]float64, axis.bucketCount)
+	type observation struct {
+		seconds   float64
+		fileCount int
+	}
+	byBucket, counts := make([][]observation, axis.bucketCount), make([]int, axis.bucketCount)
 	for _, span := range spans {
 		if span.deliveredAt != 0 && axis.containsTime(span.deliveredAt) {
 			bucket := axis.findBucket(span.deliveredAt)
-			latenciesByBucket[bucket] = append(latenciesByBucket[bucket], float64(max(span.deliveredAt-span.acceptedAt, 1)))
+			byBucket[bucket] = append(byBucket[bucket], observation{float64(max(span.deliveredAt-span.acceptedAt, 1)), 1 + span.otherCount})
+			counts[bucket] += 1 + span.otherCount
 		}
 	}
 	medians, tails := make([]float64, axis.bucketCount), make([]float64, axis.bucketCount)
-	for bucket, latencies := range latenciesByBucket {
-		if len(latencies) > 0 {
-			slices.Sort(latencies)
-			medians[bucket] = latencies[(len(latencies)-1)/2]
-			tails[bucket] = latencies[int(math.Ceil(0.99*float64(len(latencies))))-1]
+	for bucket, observations := range byBucket {
+		slices.SortFunc(observations, func(a, b observation) int { return cmp.Compare(a.seconds, b.seconds) })
+		fasterCount := 0
+		for _, o := range observations {
+			if 2*fasterCount < counts[bucket] {
+				medians[bucket] = o.seconds
+			}
+			if 100*fasterCount < 99*counts[bucket] {
+				tails[bucket] = o.seconds
+			}
+			fasterCount += o.fileCount
 		}
 	}
 	caption := "from acceptance to delivery"
@@ -129,25 +215,4 @@ func newContactChart(axis timeAxis, visits []api.Visit) chart {
 
 func formatBucket(axis timeAxis) string {
 	return display.FormatDuration(time.Duration(axis.bucketSeconds) * time.Second)
-}
-
-func drawTimelines(axis timeAxis, visits []api.Visit) map[string]map[string]string {
-	type tick struct {
-		member, role string
-		x            int64
-	}
-	timelines, isDrawn := map[string]map[string]string{}, map[tick]bool{}
-	for _, visit := range visits {
-		x := (visit.StartedAt.Unix() - axis.start) * timelineWidth / axis.getSeconds()
-		for _, member := range []string{visit.Relay, visit.Peer} {
-			if timelines[member] == nil {
-				timelines[member] = map[string]string{}
-			}
-			if key := (tick{member, visit.PeerRole, x}); !isDrawn[key] {
-				isDrawn[key] = true
-				timelines[member][visit.PeerRole] += fmt.Sprintf("M%d 0v16", x)
-			}
-		}
-	}
-	return timelines
 }

@@ -42,7 +42,7 @@ type tripForm struct {
 }
 
 // findKey returns the driver's key if request has it, or else "".
-func (h *handler) findKey(request *http.Request) string {
+func (h *Handler) findKey(request *http.Request) string {
 	if key := request.URL.Query().Get("key"); h.driver != nil && subtle.ConstantTimeCompare([]byte(key), []byte(h.driver.GetKey())) == 1 {
 		return key
 	}
@@ -50,7 +50,7 @@ func (h *handler) findKey(request *http.Request) string {
 }
 
 // addDriverRoutes adds the only requests that change anything. They need the key, and another site's page cannot make them.
-func (h *handler) addDriverRoutes(mux *http.ServeMux) {
+func (h *Handler) addDriverRoutes(mux *http.ServeMux) {
 	handleForm := func(pattern string, serve http.HandlerFunc) {
 		mux.Handle(pattern, http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			if h.findKey(request) == "" {
@@ -74,12 +74,12 @@ func (h *handler) addDriverRoutes(mux *http.ServeMux) {
 }
 
 // redirectToDriverPage uses a relative address, which also holds behind a proxy.
-func (h *handler) redirectToDriverPage(response http.ResponseWriter) {
+func (h *Handler) redirectToDriverPage(response http.ResponseWriter) {
 	response.Header().Set("Location", "drive?key="+h.driver.GetKey())
 	response.WriteHeader(http.StatusSeeOther)
 }
 
-func (h *handler) submitTrip(response http.ResponseWriter, request *http.Request) {
+func (h *Handler) submitTrip(response http.ResponseWriter, request *http.Request) {
 	if err := request.ParseForm(); err != nil {
 		http.Error(response, err.Error(), http.StatusBadRequest)
 		return
@@ -104,7 +104,7 @@ func (h *handler) submitTrip(response http.ResponseWriter, request *http.Request
 	_, _ = body.WriteTo(response) // Fails only if the client is gone.
 }
 
-func (h *handler) renderTripForm(output io.Writer, form tripForm) error {
+func (h *Handler) renderTripForm(output io.Writer, form tripForm) error {
 	for _, member := range form.Fleet {
 		if member.Role != fleet.RoleRelay.String() || fleet.IsFixedKind(member.Kind) {
 			form.Stops = append(form.Stops, member.Name)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"courier/internal/api"
@@ -16,20 +15,19 @@ const (
 	// maxChartedLatency bounds the history that is scanned: a file that was delivered within the
 	// charts' window is omitted if it was accepted more than this before the window.
 	maxChartedLatency = 45 * 24 * time.Hour
-	// A scan of more than maxUncachedFiles is reused for cacheFactor times as long as it took, up to
-	// maxCacheTime, because the process may have been paused during the scan.
-	maxUncachedFiles = 2000
-	cacheFactor      = 30
-	maxCacheTime     = 2 * time.Minute
 )
 
 // fileSpan is the time that a file spent in transit, in Unix seconds. deliveredAt is 0 while it is pending.
-type fileSpan struct{ acceptedAt, deliveredAt, sizeBytes int64 }
+type fileSpan struct {
+	acceptedAt, deliveredAt, sizeBytes int64
+	// otherCount is [api.File.OtherFileCount] of a delivery.
+	otherCount int
+}
 
 // fileSummary is what the dashboard needs from the file list.
 type fileSummary struct {
 	spans []fileSpan
-	// AtRisk has the oldest of the AtRiskCount undelivered files that are not protected.
+	// AtRisk has some of the oldest of the AtRiskCount undelivered files that are not protected.
 	AtRisk                      []api.File
 	AtRiskCount, InTransitCount int
 	AtRiskBytes, InTransitBytes int64
@@ -42,7 +40,7 @@ func (s *fileSummary) addFile(file api.File, windowStart time.Time) {
 	case file.State == fleet.FileExpired:
 	case file.State == fleet.FileDelivered:
 		if file.DeliveredAt.After(windowStart) {
-			s.spans = append(s.spans, fileSpan{file.AcceptedAt.Unix(), file.DeliveredAt.Unix(), file.SizeBytes})
+			s.spans = append(s.spans, fileSpan{file.AcceptedAt.Unix(), file.DeliveredAt.Unix(), file.SizeBytes, file.OtherFileCount})
 		}
 	case file.ID != "":
 		s.addPendingSpan(file)
@@ -70,32 +68,18 @@ func (s *fileSummary) addFileAtRisk(file api.File) {
 	s.AtRiskCount += 1 + file.OtherFileCount
 	s.AtRiskBytes += file.SizeBytes
 	index, _ := slices.BinarySearchFunc(s.AtRisk, file, func(a, b api.File) int {
-		return cmp.Or(a.AcceptedAt.Compare(b.AcceptedAt), cmp.Compare(a.Path, b.Path))
+		return cmp.Or(a.GetStart().Compare(b.GetStart()), cmp.Compare(a.Path, b.Path))
 	})
-	if index < maxListedFiles && file.OtherFileCount == 0 {
+	if index < maxListedFiles && (file.OtherFileCount == 0 || file.Path == "") { // A station also lists its oldest files singly.
 		s.AtRisk = slices.Insert(s.AtRisk[:min(len(s.AtRisk), maxListedFiles-1)], index, file)
 	}
 }
 
-// fileSummaryCache keeps open dashboards from taking more than a small share of one core.
-type fileSummaryCache struct {
-	mutex     sync.Mutex
-	summary   *fileSummary
-	expiresAt time.Time
-}
-
-func (c *fileSummaryCache) getSummary(ctx context.Context, source Source, status api.Status) *fileSummary {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	startedAt := time.Now()
-	if startedAt.Before(c.expiresAt) {
-		return c.summary
-	}
-	summary, fileCount, windowStart := &fileSummary{}, 0, status.Time.Add(-maxWindow)
+func summarizeFiles(ctx context.Context, source Source, status api.Status) *fileSummary {
+	summary, windowStart := &fileSummary{}, status.Time.Add(-maxWindow)
 	refusedCounts := map[string]int{}
 	query := api.FileQuery{Since: findScanStart(status), SkipsVersionLookup: true, Grouping: api.GroupByAcceptance}
 	summary.Err = source.ListFiles(ctx, query, func(file api.File) error {
-		fileCount++
 		summary.addFile(file, windowStart)
 		if file.State == fleet.FileRefused {
 			refusedCounts[file.Station]++
@@ -107,8 +91,13 @@ func (c *fileSummaryCache) getSummary(ctx context.Context, source Source, status
 			summary.AtRiskCount += max(member.Backlog.RefusedFiles-refusedCounts[member.Name], 0)
 		}
 	}
-	if fileCount > maxUncachedFiles && ctx.Err() == nil {
-		c.summary, c.expiresAt = summary, time.Now().Add(min(cacheFactor*time.Since(startedAt), maxCacheTime))
+	for index, file := range summary.AtRisk {
+		if file.Path == "" && file.ID != "" { // After an error the ID names it.
+			_ = source.ListFiles(ctx, api.FileQuery{Pattern: api.Path(file.ID), Station: file.Station, OmitsHistory: true}, func(named api.File) error {
+				summary.AtRisk[index] = named
+				return nil
+			})
+		}
 	}
 	return summary
 }

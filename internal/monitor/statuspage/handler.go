@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/klauspost/compress/gzhttp"
+
 	"courier/internal/api"
 	"courier/internal/format/display"
 	"courier/internal/monitor/metrics"
@@ -22,6 +24,7 @@ type Source interface {
 	GetStatus(ctx context.Context) (api.Status, error)
 	ListFiles(ctx context.Context, query api.FileQuery, visit func(api.File) error) error
 	ListDays(ctx context.Context, query api.FileQuery) ([]api.Day, error)
+	ReadDayGrid(ctx context.Context) (api.DayGrid, error)
 	ListVisits(ctx context.Context, visit func(api.Visit) error) error
 }
 
@@ -32,45 +35,66 @@ var (
 	templateFiles embed.FS
 )
 
-type handler struct {
-	source    Source
-	driver    Driver // nil except at a relay
-	templates *template.Template
-	files     fileSummaryCache
+// Handler serves the pages of one node.
+type Handler struct {
+	http.Handler
+	source      Source
+	driver      Driver // nil except at a relay
+	templates   *template.Template
+	overview    cache[overview]
+	days        cache[dayGrid]
+	tasks       background
+	cancelTasks context.CancelFunc
 }
 
-// NewHandler returns the handler of "/", "/files", "/drive", "/status.json" and "/metrics".
+// Close returns when the handler uses its source only during requests.
+func (h *Handler) Close() {
+	h.tasks.mutex.Lock()
+	h.cancelTasks()
+	h.tasks.mutex.Unlock()
+	h.tasks.group.Wait()
+}
+
+// NewHandler returns the handler of "/", "/stations", "/fleet", "/files", "/drive", "/status.json" and "/metrics".
 // listenAddress is the HOST:PORT of the setting status_listen. A driver, unless nil, adds the forms "/trip" and "/ready".
-func NewHandler(source Source, driver Driver, listenAddress string) http.Handler {
+func NewHandler(source Source, driver Driver, listenAddress string) *Handler {
 	functions := template.FuncMap{
 		"formatBytes":   display.FormatBytes,
 		"formatCount":   display.FormatCount,
 		"formatAge":     display.FormatAge,
 		"formatMinutes": formatExtraMinutes,
+		"formatSeconds": func(seconds int64) string { return display.FormatDuration(time.Duration(seconds) * time.Second) },
+		"joinNames":     display.JoinNames,
+		"list":          func(items ...string) []string { return items },
+		"last":          func(items []string) string { return items[len(items)-1] },
 		"formatDays":    display.FormatDays,
 		"formatMinute":  func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04") },
 		"formatTime":    func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") },
 	}
-	h := &handler{source: source, driver: driver, templates: template.Must(template.New("").Funcs(functions).ParseFS(templateFiles, "templates/*"))}
+	h := &Handler{source: source, driver: driver, templates: template.Must(template.New("").Funcs(functions).ParseFS(templateFiles, "templates/*"))}
+	h.tasks.ctx, h.cancelTasks = context.WithCancel(context.Background())
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", h.serveStatus("text/html; charset=utf-8", h.renderDashboard))
+	mux.Handle("GET /stations", h.serveStatus("text/html; charset=utf-8", h.renderStations))
+	mux.Handle("GET /fleet", h.serveStatus("text/html; charset=utf-8", h.renderFleet))
 	mux.Handle("GET /files", h.serveStatus("text/html; charset=utf-8", h.renderSearch))
 	mux.Handle("GET /drive", h.serveStatus("text/html; charset=utf-8", func(request *http.Request, output io.Writer, status api.Status) error {
 		return h.templates.ExecuteTemplate(output, "drive.html", driverPage{status, h.findKey(request)})
 	}))
-	mux.Handle("GET /status.json", h.serveStatus("application/json", func(_ *http.Request, output io.Writer, status api.Status) error {
+	mux.Handle("GET /status.json", gzhttp.GzipHandler(h.serveStatus("application/json", func(_ *http.Request, output io.Writer, status api.Status) error {
 		return json.NewEncoder(output).Encode(status)
-	}))
+	})))
 	mux.Handle("GET /metrics", metrics.NewHandler(source.GetStatus))
 	mux.Handle("GET /assets/", http.FileServerFS(assetFiles))
 	if driver != nil {
 		h.addDriverRoutes(mux)
 	}
-	return protectHandler(mux, newHostPolicy(listenAddress))
+	h.Handler = protectHandler(mux, newHostPolicy(listenAddress))
+	return h
 }
 
 // serveStatus renders into a buffer, so that a failure never produces half a page.
-func (h *handler) serveStatus(contentType string, render func(*http.Request, io.Writer, api.Status) error) http.HandlerFunc {
+func (h *Handler) serveStatus(contentType string, render func(*http.Request, io.Writer, api.Status) error) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		var body bytes.Buffer
 		status, err := h.source.GetStatus(request.Context())

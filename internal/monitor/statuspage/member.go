@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"github.com/klauspost/compress/gzhttp"
+
 	"courier/internal/api"
 	"courier/internal/monitor/metrics"
 )
@@ -14,7 +16,7 @@ import (
 func NewMemberHandler(getStatus func(context.Context) (api.Status, error), forward http.Handler, listenAddress string) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", metrics.NewHandler(getStatus))
-	mux.HandleFunc("GET /status.json", func(response http.ResponseWriter, request *http.Request) {
+	mux.Handle("GET /status.json", gzhttp.GzipHandler(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		status, err := getStatus(request.Context())
 		if err != nil {
 			http.Error(response, err.Error(), http.StatusInternalServerError)
@@ -22,7 +24,7 @@ func NewMemberHandler(getStatus func(context.Context) (api.Status, error), forwa
 		}
 		response.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(response).Encode(status) // Fails only if the client is gone.
-	})
+	})))
 	mux.HandleFunc("GET /", func(response http.ResponseWriter, request *http.Request) {
 		request = request.Clone(request.Context())
 		request.Host = "localhost"

@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +14,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/fleet"
+	"courier/internal/storage/history"
 )
 
 const (
@@ -23,6 +22,8 @@ const (
 	daysPerPage  = 31
 	// maxPageNumber bounds the files that one request skips.
 	maxPageNumber = 2000
+	// searchTimeout limits the part of a long history that one request searches.
+	searchTimeout = 500 * time.Millisecond
 )
 
 // errPageFull ends a listing once the page has its rows.
@@ -32,10 +33,10 @@ var errPageFull = errors.New("the page is full")
 // and otherwise days.
 type searchPage struct {
 	api.Status
-	Parameters url.Values
-	Query      api.FileQuery
-	Number     int
-	HasNext    bool
+	pager
+	Query api.FileQuery
+	// Older is the parameter "before" with which a search continues, if it has not reached the start of the history.
+	Older      string
 	ListsFiles bool
 	Files      []api.File
 	Days       []api.Day
@@ -43,8 +44,8 @@ type searchPage struct {
 	Err error
 }
 
-func (h *handler) renderSearch(request *http.Request, output io.Writer, status api.Status) error {
-	page := &searchPage{Status: status, Parameters: request.URL.Query()}
+func (h *Handler) renderSearch(request *http.Request, output io.Writer, status api.Status) error {
+	page := &searchPage{Status: status, pager: pager{path: "files", Parameters: request.URL.Query()}}
 	page.Err = page.parseParameters()
 	if page.Err == nil && page.ListsFiles {
 		page.Err = page.loadFiles(request.Context(), h.source)
@@ -57,7 +58,7 @@ func (h *handler) renderSearch(request *http.Request, output io.Writer, status a
 func (p *searchPage) parseParameters() (err error) {
 	p.Query = api.FileQuery{
 		Pattern: api.Path(strings.TrimSpace(p.Parameters.Get("q"))), Station: p.Parameters.Get("station"), State: fleet.FileState(p.Parameters.Get("state")),
-		ReasonCode: api.Reason(p.Parameters.Get("reason")), IsStalled: p.Parameters.Has("stalled"),
+		ReasonCode: api.Reason(p.Parameters.Get("reason")), IsStalled: p.Parameters.Has("stalled"), IsMarker: p.Parameters.Has("sets"),
 	}
 	if p.Query.Pattern != "" {
 		p.Query.PatternMode = api.PatternSearch
@@ -71,17 +72,21 @@ func (p *searchPage) parseParameters() (err error) {
 		}
 		p.Query.Until = p.Query.Since.AddDate(0, 0, 1)
 	}
-	number := cmp.Or(p.Parameters.Get("page"), "1")
-	if p.Number, err = strconv.Atoi(number); err != nil || p.Number < 1 || p.Number > maxPageNumber {
-		return fmt.Errorf("page %q is not a number from 1 to %d; narrow the search", number, maxPageNumber)
-	}
 	p.ListsFiles = p.Query != api.FileQuery{Station: p.Query.Station}
-	return nil
+	if before := cmp.Or(p.Parameters.Get("before"), "0"); p.ListsFiles {
+		p.Query.Cursor = &history.Cursor{Deadline: time.Now().Add(searchTimeout)}
+		if p.Query.Cursor.Position, err = strconv.ParseInt(before, 10, 64); err != nil || p.Query.Cursor.Position < 0 {
+			return fmt.Errorf("before %q is not a position in the history", before)
+		}
+	}
+	return p.parseNumber()
 }
 
 func (p *searchPage) loadFiles(ctx context.Context, source Source) error {
 	query, skipCount := p.Query, (p.Number-1)*filesPerPage
-	query.IsNewestFirst = true
+	if query.IsNewestFirst = true; p.Number > 1 { // It must get at least as far as the page before it.
+		query.Cursor.Deadline = time.Time{}
+	}
 	err := listFilesOfDay(ctx, source, query, func(file api.File) error {
 		switch {
 		case skipCount > 0:
@@ -96,6 +101,8 @@ func (p *searchPage) loadFiles(ctx context.Context, source Source) error {
 	p.HasNext = errors.Is(err, errPageFull)
 	if p.HasNext {
 		return nil
+	} else if err == nil && query.IsContinued() {
+		p.Older = strconv.FormatInt(query.Cursor.Position, 10)
 	}
 	return err
 }
@@ -107,7 +114,7 @@ func listFilesOfDay(ctx context.Context, source Source, query api.FileQuery, vis
 		return source.ListFiles(ctx, query, visit)
 	}
 	date, undelivered := api.FormatDate(query.Since), query
-	undelivered.Since, undelivered.Until, undelivered.OmitsHistory = time.Time{}, time.Time{}, true
+	undelivered.Since, undelivered.Until, undelivered.OmitsHistory, undelivered.CountsOn = time.Time{}, time.Time{}, true, query.Since
 	err := source.ListFiles(ctx, undelivered, func(file api.File) error {
 		if api.FormatDate(file.AcceptedAt) == date || !slices.Contains(file.ListDates(), date) {
 			return nil
@@ -131,13 +138,6 @@ func (p *searchPage) loadDays(ctx context.Context, source Source) error {
 	days = days[min((p.Number-1)*daysPerPage, len(days)):]
 	p.Days, p.HasNext = days[:min(daysPerPage, len(days))], len(days) > daysPerPage
 	return err
-}
-
-// FormatPageURL returns the relative URL of the page that is offset pages after this one.
-func (p *searchPage) FormatPageURL(offset int) string {
-	parameters := maps.Clone(p.Parameters)
-	parameters.Set("page", strconv.Itoa(p.Number+offset))
-	return "files?" + parameters.Encode()
 }
 
 // ListStates returns the choices of the state filter.

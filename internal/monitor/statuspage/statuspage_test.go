@@ -18,7 +18,7 @@ import (
 
 func TestChartValues(t *testing.T) {
 	axis := timeAxis{start: 100, bucketSeconds: 10, bucketCount: 3}
-	spans := []fileSpan{{acceptedAt: 50, deliveredAt: 115, sizeBytes: 1}, {105, 112, 20}, {111, 113, 300}, {125, 0, 4000}}
+	spans := []fileSpan{{acceptedAt: 50, deliveredAt: 115, sizeBytes: 1}, {105, 112, 20, 0}, {111, 113, 300, 0}, {125, 0, 4000, 0}}
 	visits := []api.Visit{{PeerRole: "relay"}, {PeerRole: "relay"}, {PeerRole: "station"}, {PeerRole: "base", StartedAt: time.Unix(129, 0)}}
 	for name, test := range map[string]struct {
 		series   series
@@ -27,6 +27,7 @@ func TestChartValues(t *testing.T) {
 		"backlog":        {newBacklogChart(axis, spans).Series[0], []float64{21, 0, 4000}},
 		"tail latency":   {newLatencyChart(axis, spans, "base").Series[0], []float64{0, 65, 0}},
 		"median latency": {newLatencyChart(axis, spans, "base").Series[1], []float64{0, 7, 0}},
+		"sampled median": {newLatencyChart(axis, append(spans, fileSpan{110, 111, 1, 3}), "base").Series[1], []float64{0, 1, 0}},
 		"all contacts":   {newContactChart(axis, visits).Series[0], []float64{2, 0, 1}},
 		"base contacts":  {newContactChart(axis, visits).Series[2], []float64{0, 0, 1}},
 	} {
