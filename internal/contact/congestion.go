@@ -70,3 +70,27 @@ func (t *socketTuner) update(now time.Time, window windowState, conn tunableConn
 		conn.LimitRate(int64(float64(max(window.sizeBytes, t.plateauBytes)) / window.targetDelay.Seconds() * heldRatePercent / 100))
 	}
 }
+
+// backoffConn is a [Conn] that can bound the time between retransmissions.
+type backoffConn interface {
+	LimitRetransmissionTimeout(maxInterval, timeout time.Duration)
+}
+
+// A backoffLimit makes a link that keeps its connection through an outage resume soon after it. TCP doubles its wait at each
+// attempt, so the link would otherwise idle for about as long again. The reading goroutine owns it.
+type backoffLimit struct{ maxInterval, timeout time.Duration }
+
+// update follows a pong. A fast link is dialed again instead, and its rate may fall too far for any limit.
+func (b *backoffLimit) update(window windowState, contactTimeout time.Duration, conn backoffConn) {
+	next := backoffLimit{(window.targetDelay * 3 / 2).Round(queueDelay), 2 * contactTimeout}
+	if window.baseRoundTrip <= slowRoundTrip {
+		if b.maxInterval == 0 {
+			return
+		}
+		next.maxInterval = maxAgreedTimeout
+	}
+	if next != *b {
+		*b = next
+		conn.LimitRetransmissionTimeout(next.maxInterval, next.timeout)
+	}
+}

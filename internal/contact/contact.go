@@ -127,8 +127,9 @@ type Contact struct {
 	snapshot      atomic.Pointer[snapshot]
 
 	// The reader owns these.
-	timeouts    timeoutAgreement
-	socketTuner socketTuner
+	timeouts     timeoutAgreement
+	socketTuner  socketTuner
+	backoffLimit backoffLimit
 
 	// The event loop owns the remaining fields. The peer's hello sets the first two.
 	plan        *scheduler.Contact

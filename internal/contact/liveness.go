@@ -76,6 +76,9 @@ func (c *Contact) handleLinkMessage(m message) error {
 		if conn, isTunable := c.conn.(tunableConn); isTunable {
 			c.socketTuner.update(time.Now(), c.outbound.window.getState(), conn)
 		}
+		if conn, canLimit := c.conn.(backoffConn); canLimit && c.options.Link == nil { // A budget would pay for each attempt.
+			c.backoffLimit.update(c.outbound.window.getState(), c.getTimeout(), conn)
+		}
 		c.streamer.windowOpened.Notify() // The offer window grows with the flight window.
 	case timeoutMessage:
 		c.timeouts.peer = m

@@ -55,6 +55,11 @@ type flightWindow struct {
 	lastActivity time.Time
 	// pings are unanswered, oldest first.
 	pings []sentPing
+	// lastPong is the time of the latest pong, and wasStalled reports that no sample has followed the latest silence.
+	lastPong   time.Time
+	wasStalled bool
+	// outagePingCount of the oldest pings were in flight during that silence.
+	outagePingCount int
 	// slowest is the slowest of the latest consecutive samples above the target delay, or zero.
 	slowest delaySample
 }
@@ -170,6 +175,11 @@ func (w *flightWindow) notePong(now time.Time) error {
 	if len(w.pings) == 0 {
 		return fmt.Errorf("%w: pong without a ping", ErrProtocol)
 	}
+	if w.spansOutage(now) {
+		w.flightBytes, w.lastActivity, w.pings = w.flightBytes-w.pings[0].coveredBytes, now, w.pings[1:]
+		w.notifyIfOpen()
+		return nil
+	}
 	ping := w.pings[0]
 	w.pings = w.pings[1:]
 	w.flightBytes, w.doubtfulBytes, w.lastActivity = w.flightBytes-ping.coveredBytes, 0, now
@@ -183,11 +193,30 @@ func (w *flightWindow) notePong(now time.Time) error {
 	} else if now.Sub(w.fullSince) > targetsPerDrain*target {
 		w.isDraining, w.fullSince = true, now
 	}
+	w.notifyIfOpen()
+	return nil
+}
+
+func (w *flightWindow) notifyIfOpen() {
 	if w.isOpenLocked() {
 		w.payloadMayProceed.Notify()
 		w.gossipMayProceed.Notify()
 	}
-	return nil
+}
+
+// spansOutage reports whether the oldest ping, which is answered at now, has waited through a single silence. That says nothing
+// about the link's rate. If the link has changed instead, another silence precedes the next usable sample. It requires mutex.
+func (w *flightWindow) spansOutage(now time.Time) bool {
+	isStalled := min(now.Sub(w.lastPong), now.Sub(w.pings[0].sentAt)) > 2*w.getTargetDelay()
+	if isStalled {
+		w.outagePingCount = 0
+		if !w.wasStalled && w.hasQueued {
+			w.outagePingCount = len(w.pings)
+		}
+	}
+	isSkipped := w.outagePingCount > 0
+	w.lastPong, w.wasStalled, w.outagePingCount = now, isStalled || isSkipped, max(w.outagePingCount-1, 0)
+	return isSkipped
 }
 
 // applySample requires mutex. A quick sample never shrinks the window, because the writer may have had little to send.

@@ -118,3 +118,34 @@ func TestSocketIsHeldOnceAndOnlyWhenTheWindowHasStoppedGrowing(t *testing.T) {
 		}
 	}
 }
+
+func TestOutageDoesNotChangeTheWindow(t *testing.T) {
+	l := &modelLink{window: newFlightWindow(0), now: time.Unix(0, 0), bytesPerSecond: 8000, roundTrip: 600 * time.Millisecond}
+	l.run(t, 30*time.Second)
+	before := l.window.getState()
+	for i := range l.pongTimes {
+		l.pongTimes[i] = l.pongTimes[i].Add(8 * time.Second)
+	}
+	l.drain(t)
+	if after := l.window.getState(); after.sizeBytes != before.sizeBytes || after.baseRoundTrip != before.baseRoundTrip {
+		t.Errorf("an outage of 8 s changes the window from %+v to %+v", before, after)
+	}
+}
+
+type recordedLimits []backoffLimit
+
+func (r *recordedLimits) LimitRetransmissionTimeout(maxInterval, timeout time.Duration) {
+	*r = append(*r, backoffLimit{maxInterval, timeout})
+}
+
+func TestBackoffIsLimitedOnlyWhileTheRoundTripIsLong(t *testing.T) {
+	var limit backoffLimit
+	var calls recordedLimits
+	for _, roundTripMillis := range []time.Duration{30, 600, 610, 30} {
+		roundTrip := roundTripMillis * time.Millisecond
+		limit.update(windowState{baseRoundTrip: roundTrip, targetDelay: 2*roundTrip + queueDelay}, time.Minute, &calls)
+	}
+	if expected := (recordedLimits{{2500 * time.Millisecond, 2 * time.Minute}, {maxAgreedTimeout, 2 * time.Minute}}); !slices.Equal(calls, expected) {
+		t.Errorf("limits %v, expected %v", calls, expected)
+	}
+}

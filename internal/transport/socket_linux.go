@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -101,5 +102,19 @@ func (c *Conn) SelectCubic(isCubic bool) {
 	}
 	if socket, err := c.TCP.SyscallConn(); err == nil {
 		_ = setSocketOptions(socket, selectAlgorithm) // The other algorithm is only slower.
+	}
+}
+
+// LimitRetransmissionTimeout keeps the backoff of retransmissions within maxInterval, on Linux 6.15 and later. That would
+// shorten the time after which the kernel gives up, so timeout replaces it.
+func (c *Conn) LimitRetransmissionTimeout(maxInterval, timeout time.Duration) {
+	maxInterval = min(max(maxInterval, time.Second), 2*time.Minute) // the kernel's range
+	if socket, err := c.TCP.SyscallConn(); err == nil {
+		_ = setSocketOptions(socket, func(descriptor int) error { // An earlier kernel only recovers later.
+			if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxInterval.Milliseconds())); err != nil {
+				return err
+			}
+			return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+		})
 	}
 }
