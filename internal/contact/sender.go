@@ -107,6 +107,9 @@ func (c *Contact) isWindowOpen() bool {
 	if openCount > 0 && s.next.isUrgent && !s.offers[openCount-1].isUrgent && !s.offers[openCount-1].precedesUrgent {
 		return true
 	}
+	next := s.next.transfer
+	hasData := next.Indexes != next.Indexes.Subtract(piece.NewIndexRange(0, int(next.Header.K)))
+	c.streamer.awaitsParity.Store(!hasData && next.Header.ID.Station == c.node.Identity.ID)
 	// Offers do not wait for the flight window, so they must leave half of it to the payload.
 	return c.streamer.unsentBytes.Load() < c.streamer.getWindowBytes() &&
 		unansweredCount*scheduler.TypicalManifestBytes <= c.outbound.window.getSizeBytes()/2

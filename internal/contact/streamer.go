@@ -30,6 +30,8 @@ type streamer struct {
 	// unsentBytes counts the payload that has been offered, and neither declined nor sent yet.
 	unsentBytes    atomic.Int64
 	maxWindowBytes int64
+	// awaitsParity reports that the next offer is of parity that this node computes.
+	awaitsParity atomic.Bool
 	// windowOpened is notified when unsentBytes falls below the result of getWindowBytes, and when that may have grown.
 	windowOpened concurrency.Signal
 	sentBytes    atomic.Int64
@@ -40,9 +42,16 @@ type streamer struct {
 // flightsPerOfferWindow lets the offers last while the next ones are answered.
 const flightsPerOfferWindow = 8
 
+// parityWindowFactor lets a station read a whole payload, which its first parity piece needs, while the link carries earlier ones.
+const parityWindowFactor = 3
+
 // getWindowBytes returns the limit of unsentBytes. On a slow link, more offers would only delay the payload.
 func (s *streamer) getWindowBytes() int64 {
-	return min(s.maxWindowBytes, flightsPerOfferWindow*s.output.window.getSizeBytes())
+	windowBytes := s.maxWindowBytes
+	if s.awaitsParity.Load() {
+		windowBytes *= parityWindowFactor
+	}
+	return min(windowBytes, flightsPerOfferWindow*s.output.window.getSizeBytes())
 }
 
 func (s *streamer) getPeerBlocks() partialBlocksMessage {

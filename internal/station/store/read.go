@@ -32,7 +32,11 @@ func (s *Station) openSource(id manifest.FileID) (*sourceReader, error) {
 	return &sourceReader{src, s, content}, nil
 }
 
+// readManifest seals an equivalent of the stored manifest if that has the present key, because reading it takes three seeks.
 func (r *sourceReader) readManifest() (*manifest.Manifest, error) {
+	if _, hasCurrentKey := r.station.currentKeyRuns.Load(r.ID.Epoch); hasCurrentKey || r.ID.Epoch == r.station.epoch {
+		return manifest.Seal(r.Header, r.secret, r.station.options.BaseKey, r.station.options.Signer)
+	}
 	scratch := acquireScratch(r.manifestBytes)
 	defer buffer.Release(scratch)
 	encoded, err := r.content.ReadContent(scratch, r.offset+r.SizeBytes, r.manifestBytes)

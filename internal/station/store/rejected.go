@@ -36,6 +36,7 @@ func (s *Station) VisitEarlierManifests(ctx context.Context, isCurrentKey func(*
 			visit(m)
 		case src.manifestBytes > 0 && strings.HasSuffix(src.spool.name, "-"+src.ID.Epoch.String()+spoolSuffix):
 			hasCurrentKey[src.ID.Epoch] = true
+			s.currentKeyRuns.Store(src.ID.Epoch, true)
 		}
 	}
 	for _, bundle := range s.backlog.ListBundles() {

@@ -106,11 +106,13 @@ type Station struct {
 	members memberTable
 
 	// Acceptance.
-	codec             *compression.Codec
-	writeMeter        spool.WriteMeter
-	budget            *effort.Budget
-	improvements      *effort.Backlog
-	improvedPaths     sync.Map      // from a path that an improvement has locked to its context.CancelFunc
+	codec         *compression.Codec
+	writeMeter    spool.WriteMeter
+	budget        *effort.Budget
+	improvements  *effort.Backlog
+	improvedPaths sync.Map // from a path that an improvement has locked to its context.CancelFunc
+	// currentKeyRuns has the epoch of each earlier run that is known to have had the key of this one.
+	currentKeyRuns    sync.Map
 	fileCount         atomic.Uint32 // IDs issued in this epoch
 	partCount         atomic.Uint32
 	improvementCount  atomic.Uint32

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -22,6 +23,8 @@ const (
 	maxChainLength = 256
 	// chainSaveInterval is the number of blocks after which the chain of an unfinished piece is saved.
 	chainSaveInterval = 8
+	// chainSavePeriod separates the writes of the file, of which each takes a hard disk 0.2 s from a contact.
+	chainSavePeriod = 30 * time.Second
 )
 
 // digestChain has the digests of consecutive prefixes of a piece. The first covers firstBlockCount blocks.
@@ -102,6 +105,7 @@ func (p *Producer) saveChains() {
 	if !isChanged {
 		return
 	}
+	p.chainsSavedAt = time.Now()
 	body := wire.AppendList(nil, chains, func(b []byte, chain digestChain) []byte {
 		b = wire.AppendUvarint(append(manifest.AppendFileID(b, chain.id.File), chain.id.Index), chain.firstBlockCount)
 		return wire.AppendList(b, chain.digests, func(b []byte, digest piece.Digest) []byte { return append(b, digest[:]...) })

@@ -42,6 +42,7 @@ type Producer struct {
 	cache   parityCache
 	chains  chainCache
 
+	chainsSavedAt time.Time
 	prefillSet    *paritySet
 	prefillPieces []*parityPiece
 	cancelPrefill atomic.Pointer[context.CancelFunc] // of the latest pass
@@ -64,6 +65,7 @@ func New(options Options) *Producer {
 	}
 	p.cache.changed.L = &p.cache.mutex
 	p.loadChains()
+	p.chainsSavedAt = time.Now()
 	return p
 }
 
@@ -84,7 +86,9 @@ func (p *Producer) EvictCache(sizeBytes int64) { p.cache.evictBytes(sizeBytes) }
 
 // Maintain saves the digest chains and shrinks the cache to its room.
 func (p *Producer) Maintain() {
-	p.saveChains()
+	if time.Since(p.chainsSavedAt) >= chainSavePeriod {
+		p.saveChains()
+	}
 	p.cache.evictBytes(-p.options.MeasureCacheRoom())
 	if len(p.prefillPieces) > 0 && !p.cache.isKept(p.prefillPieces[len(p.prefillPieces)-1]) {
 		p.stopPrefill()
