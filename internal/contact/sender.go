@@ -137,6 +137,9 @@ func (c *Contact) planNext() bool {
 
 func (c *Contact) sendOffer(offer sentOffer) {
 	transfer := offer.transfer
+	if prefetcher, isPrefetcher := c.sender.source.(piece.Prefetcher); isPrefetcher {
+		prefetcher.PrefetchPieces(transfer.Header.ID, transfer.Indexes.TakeLowest(transfer.Count))
+	}
 	fileManifest, err := c.sender.source.GetManifest(transfer.Header.ID)
 	// The offers since its planning may have used up the budget.
 	if err != nil || !c.canAffordPieces(transfer.Header, transfer.Indexes, transfer.Count) {

@@ -40,6 +40,12 @@ type Writer interface {
 	Abort()
 }
 
+// A Prefetcher is a [Source] that keeps a manifest beside its pieces. Reading both at the time of the offer saves two seeks.
+type Prefetcher interface {
+	// PrefetchPieces is a hint that precedes GetManifest. It does not wait for the disk.
+	PrefetchPieces(id manifest.FileID, indexes IndexSet)
+}
+
 // HashingWriter is a [Writer] that needs [HashBlock] of each block, which its caller may compute on other cores.
 type HashingWriter interface {
 	// WriteHashedBlock replaces WriteBlock.

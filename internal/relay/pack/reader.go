@@ -15,9 +15,9 @@ import (
 // read them. Other errors, such as that of an unmounted directory, say nothing about the data.
 var ErrUnreadable = errors.New("unreadable extent")
 
-// Adjacent extents of at least minRunBytes bypass the page cache. Shorter runs do better with the
-// kernel's read-ahead, which spans several of them (journal/payload-writes.md).
-const minRunBytes = 512 << 10
+// Adjacent extents of at least minRunBytes bypass the page cache. A shorter run takes a hard disk no longer than two seeks, and
+// does better with [Reader.PrefetchExtents] and the kernel's read-ahead (journal/long-runs.md).
+const minRunBytes = 2 << 20
 
 // Reader reads objects and keeps the latest pack open until Close. It does not keep an object from
 // being released and overwritten, which the caller's checksums must detect. A Reader is not safe
@@ -39,15 +39,35 @@ func (h *Heap) NewReader() *Reader { return &Reader{heap: h} }
 // reader then reads ahead within them. It discards what an earlier call had read ahead.
 func (r *Reader) ExpectExtents(extents []Extent) {
 	r.releaseWindows()
-	r.runs = nil
+	r.runs = slices.DeleteFunc(joinExtents(extents), func(run Extent) bool { return run.Length < minRunBytes })
+}
+
+// PrefetchExtents starts to read extents into the page cache, if together they are shorter than minRunBytes.
+func (r *Reader) PrefetchExtents(extents []Extent) {
+	var totalBytes int64
 	for _, extent := range extents {
-		if last := len(r.runs) - 1; last >= 0 && r.runs[last].PackID == extent.PackID && r.runs[last].getRange().end == extent.Offset {
-			r.runs[last].Length += extent.Length
-		} else {
-			r.runs = append(r.runs, extent)
+		totalBytes += int64(extent.Length)
+	}
+	if totalBytes >= minRunBytes {
+		return
+	}
+	for _, run := range joinExtents(extents) {
+		if r.openPack(run.PackID) == nil { // The reads report any error.
+			vfs.Prefetch(r.file, int64(run.Offset), int64(run.Length))
 		}
 	}
-	r.runs = slices.DeleteFunc(r.runs, func(run Extent) bool { return run.Length < minRunBytes })
+}
+
+// joinExtents makes one of each sequence of adjacent extents.
+func joinExtents(extents []Extent) (runs []Extent) {
+	for _, extent := range extents {
+		if last := len(runs) - 1; last >= 0 && runs[last].PackID == extent.PackID && runs[last].getRange().end == extent.Offset {
+			runs[last].Length += extent.Length
+		} else {
+			runs = append(runs, extent)
+		}
+	}
+	return runs
 }
 
 // ReadObject returns length bytes from offset in the object that consists of extents. They are valid

@@ -29,6 +29,17 @@ func (s *Store) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 	return nil, lastErr
 }
 
+// PrefetchPieces implements [piece.Prefetcher].
+func (s *Store) PrefetchPieces(id manifest.FileID, indexes piece.IndexSet) {
+	var ranges []piece.Range
+	for index := range indexes.All() {
+		ranges = append(ranges, piece.Range{Index: index})
+	}
+	reader := s.heap.NewReader()
+	defer reader.Close()
+	reader.PrefetchExtents(s.listExtents(id, ranges))
+}
+
 // ReadPieces implements [piece.Source]. It checks every block before passing it on. A damaged piece
 // is withdrawn from custody, and the error wraps both [piece.ErrNotFound] and the damage.
 func (s *Store) ReadPieces(id manifest.FileID, ranges []piece.Range, open func(piece.Range) piece.Writer) error {

@@ -122,7 +122,7 @@ func (d *Disk) runBatches() {
 			for index, r := range batch {
 				if errs[index] == nil {
 					errs[index] = r.File.DropCache()
-					vfs.Prefetch(r.File, r.SizeBytes)
+					vfs.Prefetch(r.File, 0, r.SizeBytes)
 				}
 				*r.result = errs[index]
 				r.done.Done()
