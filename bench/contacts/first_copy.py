@@ -9,11 +9,16 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Node, count_bytes, limit_link_rate, limit_port_rates, open_fleet, run_contact
+from harness import Node, count_bytes, limit_link_rate, limit_port_rates, open_fleet, read_cpu_seconds, run_contact
+from peers import read_link_bytes
 
 
 def count_sent_bytes(node: Node) -> int:
     return int(node.get_status()["totals"]["sent_payload_bytes"])
+
+
+def sum_cpu_seconds(nodes: list[Node]) -> float:
+    return sum(sum(read_cpu_seconds(node.get_process_id())) for node in nodes)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -47,16 +52,18 @@ def run_benchmark(args: argparse.Namespace) -> None:
         else:
             limit_link_rate(args.rate_mbit)
         least_s = payload_bytes * 8e-6 / (args.link_mbit * len(relays) or args.rate_mbit)
-        start_time = time.monotonic()
+        start_time, start_link_bytes, start_cpu_s = time.monotonic(), read_link_bytes(), sum_cpu_seconds(relays)
         for relay in relays:
             pool.submit(station.open_client().connect_to, relay)
         while (exposed_bytes := station.get_status()["exposed_bytes"]) > 0 and time.monotonic() - start_time < args.timeout_s:
             time.sleep(0.1)
         elapsed_s, sent_bytes = time.monotonic() - start_time, count_sent_bytes(station)
+        link_bytes, relay_cpu_s = read_link_bytes() - start_link_bytes, sum_cpu_seconds(relays) - start_cpu_s
         copied_bytes = sum(pool.map(count_sent_bytes, relays))
         print(
             f"payload {payload_bytes / 1e6:.0f} MB, exposed {exposed_bytes / 1e6:.0f} MB after {elapsed_s:.1f} s, least {least_s:.1f} s; "
             f"the station sent {sent_bytes / 1e6:.0f} MB, {sent_bytes / payload_bytes * least_s / elapsed_s:.0%} of the capacity, "
-            f"and peaked at {station.get_peak_rss_mib()} MiB; between relays {copied_bytes / 1e6:.0f} MB"
+            f"and peaked at {station.get_peak_rss_mib()} MiB; between relays {copied_bytes / 1e6:.0f} MB; "
+            f"other bytes {(link_bytes - sent_bytes - copied_bytes) / 1e6:.0f} MB; the relays took {relay_cpu_s:.0f} CPU s"
         )
         print(f"{elapsed_s / least_s:.2f}")
