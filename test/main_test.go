@@ -5,10 +5,14 @@ import (
 	"strings"
 	"testing"
 
+	"courier/internal/base/uploader/uploadertest"
 	"courier/internal/cli/clitest"
 )
 
-func TestMain(m *testing.M) { clitest.Main(m) }
+func TestMain(m *testing.M) {
+	uploadertest.SetEnvironment()
+	clitest.Main(m)
+}
 
 func requireSuccess(t testing.TB, err error) {
 	t.Helper()

@@ -69,6 +69,8 @@ type Status struct {
 	PushHistory []Push `json:"push_history,omitempty"`
 	// UnarchivedFiles counts the delivered files that the base's delivery hook has yet to archive.
 	UnarchivedFiles int `json:"unarchived_files,omitempty"`
+	// Upload is set at a base with [upload].
+	Upload *Upload `json:"upload,omitempty"`
 	// RetainedBytes is the content that a station keeps in case the base lacks it. It lowers QuotaBytes.
 	RetainedBytes int64 `json:"retained_bytes,omitempty"`
 	// Instruments has the watched directories of this station, or at the base those of all stations.

@@ -12,6 +12,7 @@ var codesByRemedy = map[string][]string{
 	"finish the restore":            {"history_lost", "history_incomplete", "backlog_lost", "version_unconfirmed", "store_behind", "files_revoked"},
 	"check the watched directories": {"watch_unreadable", "watch_failed", "watch_missed", "watch_idle"},
 	"fix the hooks":                 {"contact_hook_failed", "inbox_hook_failed", "delivery_hook_failed"},
+	"check the upload":              {"upload_failed", "upload_behind"},
 	"push again":                    {"push_failed", "push_lost"},
 	"set the clocks":                {"clock_skew", "clocks_disagree"},
 	"check the other nodes":         {"member_overdue", "member_unhealthy"},

@@ -16,10 +16,10 @@ import (
 
 func TestOnlyTheFirstDeliveryAfterAGrowingFileReplacesIt(t *testing.T) {
 	var values []string
-	h := newDeliveryHook(hook.Command{Arguments: []string{"upload"}, Timeout: time.Minute, Substitute: func(_ context.Context, _ []string, variables map[string]string) error {
+	h := newDeliveryHook(newHookProgram(hook.Command{Arguments: []string{"upload"}, Timeout: time.Minute, Substitute: func(_ context.Context, _ []string, variables map[string]string) error {
 		values = append(values, variables["COURIER_REPLACES_GROWING"])
 		return nil
-	}}, 1)
+	}}, 1))
 	entry := history.Entry{ID: manifest.FileID{Sequence: 1}, Path: "day", ModTime: time.Now()}
 	delivery := upload.Notification{Entry: &entry, IsCurrent: true}
 	err := errors.Join(h.announceGrowth(t.Context(), store.GrowingFile{Entry: entry}, func() bool { return true }),
@@ -33,11 +33,11 @@ func TestHookTimeoutGrowsOnlyForALargeFile(t *testing.T) {
 	t.Parallel()
 	const timeout = 20 * time.Millisecond
 	for _, sizeBytes := range []int64{100, 4e9} {
-		h := newDeliveryHook(hook.Command{Arguments: []string{"sleep", "0.2"}, Timeout: timeout}, 1)
+		h := newHookProgram(hook.Command{Arguments: []string{"sleep", "0.2"}, Timeout: timeout}, 1)
 		file := upload.Notification{Entry: &history.Entry{SizeBytes: sizeBytes}}
 		err := hook.ErrTimeout
 		for attempt := 0; attempt < 10 && err != nil; attempt++ {
-			err = h.announceFile(t.Context(), file)
+			err = h.UploadFile(t.Context(), file, false)
 		}
 		if sizeBytes > minUploadBytesPerSecond && err != nil {
 			t.Errorf("the hook for %d bytes still fails after 10 attempts: %v", sizeBytes, err)

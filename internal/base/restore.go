@@ -55,7 +55,7 @@ func (s *Service) GetHistoryGap() role.HistoryGap {
 
 func (s *Service) addRestoreStatus(status *api.Status, summary store.Summary) {
 	status.UnarchivedFiles = int(s.Node.ListUnarchived().Len())
-	if status.UnarchivedFiles > 0 && len(s.Config.DeliveryHook) == 0 {
+	if status.UnarchivedFiles > 0 && !s.Config.IsArchiving() {
 		status.AddWarning("not_archived", "delivery_hook is not set, and an earlier one has not archived %s: set it again",
 			display.FormatCount(status.UnarchivedFiles, "file"))
 	}

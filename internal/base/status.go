@@ -31,10 +31,5 @@ func (s *Service) AddStatus(status *api.Status) {
 		status.AddWarning("path_conflict",
 			"since the start, %s went to the versions directory because of an unavailable path", display.FormatCount(summary.ConflictFiles, "file"))
 	}
-	if summary.NotifyErr != nil {
-		status.AddWarning("delivery_hook_failed",
-			"the delivery hook is pending for %s: %v", display.FormatCount(summary.UnnotifiedFiles, "file"), summary.NotifyErr)
-	} else if err := s.growingUploadErr.Load(); err != nil && *err != nil {
-		status.AddWarning("delivery_hook_failed", "the delivery hook failed for the growing file %v", *err)
-	}
+	s.addUploadStatus(status, summary)
 }

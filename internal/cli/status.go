@@ -137,6 +137,9 @@ func printStatus(output io.Writer, status api.Status) error {
 	if status.UnarchivedFiles > 0 {
 		printRow("To archive", "%s", display.FormatCount(status.UnarchivedFiles, "delivered file"))
 	}
+	if status.Upload != nil {
+		printRow("Upload", "%s", status.Upload.Describe())
+	}
 	if status.SavedBytes > 0 {
 		printRow("Saved", "%s that need not travel", display.FormatBytes(status.SavedBytes))
 	}

@@ -60,6 +60,7 @@ type Config struct {
 	LogLevel     slog.Level `toml:"log_level" comment:"debug, info, warn or error."`
 	LogFormat    string     `toml:"log_format" comment:"text (key=value) or json."`
 
+	Upload  *Upload `toml:"upload,omitempty"`
 	Links   []Link  `toml:"link,omitempty"`
 	Watches []Watch `toml:"watch,omitempty"`
 }
@@ -137,6 +138,9 @@ func (c *Config) Validate() error {
 		return newKeyError("policy", "%v", err)
 	}
 	if err := c.validateDelivery(); err != nil {
+		return err
+	}
+	if err := c.validateUpload(); err != nil {
 		return err
 	}
 	if err := validateLinks(c.Links); err != nil {

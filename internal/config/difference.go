@@ -42,7 +42,7 @@ func listEntries(settings Config) ([]string, error) {
 	var entries []string
 	isTopLevel := true
 	for line := range strings.Lines(commentPattern.ReplaceAllString(string(encoded), "")) {
-		startsTable := line == "[[watch]]\n" || line == "[[link]]\n"
+		startsTable := line == "[[watch]]\n" || line == "[[link]]\n" || line == "[upload]\n"
 		if isTopLevel = isTopLevel && !startsTable; isTopLevel || startsTable {
 			entries = append(entries, "")
 		}

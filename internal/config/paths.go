@@ -30,6 +30,9 @@ func (c *Config) CheckPaths(fileSystem vfs.FS, nodeDirectory string, role fleet.
 	if len(c.Watches) > 0 && role != fleet.RoleStation {
 		return newKeyError("watch[0]", "only a station watches directories, and this node is a %s", role)
 	}
+	if c.Upload != nil && role != fleet.RoleBase {
+		return newKeyError("upload", "only the base uploads files, and this node is a %s", role)
+	}
 	for index, watch := range c.Watches {
 		if err := checkWatchedDirectory(fileSystem, nodeDirectory, watch.Directory); err != nil {
 			return newKeyError(fmt.Sprintf("watch[%d].directory", index), "%v", err)

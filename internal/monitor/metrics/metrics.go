@@ -51,6 +51,9 @@ func (s statusCollector) Collect(output chan<- prometheus.Metric) {
 
 	w := writer{output, self, s.Time}
 	w.writeGauge("pieces", "Complete pieces in the store.", float64(s.PieceCount))
+	if s.Upload != nil {
+		w.writeGauge("upload_backlog_bytes", "Bytes that the uploader of the base has yet to send.", float64(s.Upload.BacklogBytes))
+	}
 	w.writeGauge("unarchived_files", "Delivered files that the delivery hook of the base has yet to archive.", float64(s.UnarchivedFiles))
 	w.writeGauge("retained_bytes", "Content that a station keeps in case the base lacks it.", float64(s.RetainedBytes))
 	w.writeGauge("open_contacts", "Open contacts.", float64(len(s.Contacts)))

@@ -243,7 +243,11 @@ type PathKey struct {
 
 // Overlaps reports whether k and other are the same path, or one is an ancestor of the other.
 func (k PathKey) Overlaps(other PathKey) bool {
-	return k.Station == other.Station && (strings.HasPrefix(k.Path+"/", other.Path+"/") || strings.HasPrefix(other.Path, k.Path+"/"))
+	if len(k.Path) > len(other.Path) {
+		k, other = other, k
+	}
+	rest, hasPrefix := strings.CutPrefix(other.Path, k.Path)
+	return k.Station == other.Station && hasPrefix && (rest == "" || rest[0] == '/')
 }
 
 // ContentKey is equal for files that are duplicates of each other.

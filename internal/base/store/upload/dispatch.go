@@ -51,11 +51,14 @@ func (n *Notifier) dispatchRuns(ctx context.Context) {
 	for _, monitor := range n.idleMonitors {
 		monitor.Close()
 	}
+	if n.options.Direct != nil {
+		n.options.Direct.Close()
+	}
 }
 
 func (n *Notifier) waitForEvent(ctx context.Context, saveDueAt time.Time) {
 	var retry, rescan, save <-chan time.Time
-	if dueAt, hasFailures := n.retries.getDueTime(); hasFailures && len(n.runs) < n.options.Concurrency {
+	if dueAt, hasFailures := n.retries.getDueTime(); hasFailures && n.hasFreeSlot(false) {
 		retry = time.After(time.Until(dueAt))
 	}
 	if !n.listSkipped().IsEmpty() {
@@ -82,17 +85,20 @@ func (n *Notifier) listRunning() custody.IDSet {
 
 // startRuns fills the free slots with urgent files, then with due retries, and then with the other files.
 func (n *Notifier) startRuns(ctx context.Context) {
-	if len(n.runs) == n.options.Concurrency {
+	if !n.hasFreeSlot(true) {
 		return
 	}
-	unattempted := n.findPending().Subtract(n.retries.files).Subtract(n.listRunning())
+	n.releaseMarkers()
+	unattempted := n.findPending().Subtract(n.retries.files.Union(n.listRunning()).Union(n.markers.files))
 	if urgent, err := n.history.SelectUrgent(unattempted.Subtract(n.queued)); err == nil { // Otherwise each run reports it.
 		n.queued, n.urgent = unattempted, n.urgent.Intersect(unattempted).Union(urgent)
 	}
-	for len(n.runs) < n.options.Concurrency {
+	for n.hasFreeSlot(true) {
 		if id, exists := takeFirst(&n.urgent); exists {
 			n.startRun(ctx, id, 0)
 			unattempted = unattempted.Subtract(custody.NewIDSet(id))
+		} else if !n.hasFreeSlot(false) {
+			return
 		} else if retry, isDue := n.retries.takeDueFile(!unattempted.IsEmpty()); isDue {
 			n.startRun(ctx, retry.id, retry.delay)
 		} else if id, exists := takeNext(&unattempted, &n.pass); exists {
@@ -125,9 +131,15 @@ func takeFirst(ids *custody.IDSet) (id manifest.FileID, exists bool) {
 // startRun lets the run wait for those of the same path, its ancestors and its descendants, which share a remote name.
 func (n *Notifier) startRun(ctx context.Context, id manifest.FileID, retryDelay time.Duration) {
 	r := &run{Notifier: n, id: id, retryDelay: retryDelay, ended: make(chan struct{}), monitor: &vfs.ChangeMonitor{}}
+	var loadBytes int64
 	if entry, _ := n.history.GetEntry(id); entry != nil { // The run reports an error.
-		r.path = entry.PathKey()
+		if n.holdIfMarker(entry) {
+			n.retries.forgetFile(id)
+			return
+		}
+		r.path, loadBytes = entry.PathKey(), n.computeLoad(entry)
 	}
+	n.runningBytes += loadBytes
 	if last := len(n.idleMonitors) - 1; last >= 0 {
 		r.monitor, n.idleMonitors = n.idleMonitors[last], n.idleMonitors[:last]
 	}
@@ -148,6 +160,7 @@ func (n *Notifier) startRun(ctx context.Context, id manifest.FileID, retryDelay 
 			r.attemptFile(ctx)
 		}
 		delete(n.runs, id)
+		n.runningBytes -= loadBytes
 		n.idleMonitors = append(n.idleMonitors, r.monitor)
 		close(r.ended)
 		n.runEnded.Notify()

@@ -21,27 +21,36 @@ type Notification struct {
 	// IsMissing reports that Destination did not exist just before the notification. Otherwise, a notification
 	// that succeeds archives the file.
 	IsMissing bool
+	// The next two fields are set only for [Direct]. MayConflict reports that an earlier file had an ancestor of the path, or was below it.
+	MayConflict bool
+	IsDelivered func(manifest.FileID) bool
 
 	// awaitsConfirmation reports an unconfirmed file that has its path, and so has no second link for its next run.
 	awaitsConfirmation bool
 }
 
-// ListVariables returns the environment of the delivery hook. A file that is not current gets its unique
-// name in the versions directory, so a hook that copies to COURIER_PATH cannot replace a newer version.
-func (n Notification) ListVariables() map[string]string {
-	sourcePath := strings.ReplaceAll(n.Path, "\x00", "_") // an environment cannot hold NUL
-	uploadPath := sourcePath
-	if !n.IsCurrent {
-		uploadPath = path.Base(tree.Layout{}.GetVersionPath(n.Entry).Relative)
-		if manifest.ValidatePath(n.Path) == nil {
-			uploadPath = path.Join(path.Dir(n.Path), uploadPath)
-		}
+// An environment and a remote's names cannot hold NUL.
+func (n Notification) getSourcePath() string { return strings.ReplaceAll(n.Path, "\x00", "_") }
+
+// GetUploadPath gives a file that is not current its unique name in the versions directory, so that it cannot replace a newer version.
+func (n Notification) GetUploadPath() string {
+	if n.IsCurrent {
+		return n.getSourcePath()
 	}
+	name := path.Base(tree.Layout{}.GetVersionPath(n.Entry).Relative)
+	if manifest.ValidatePath(n.Path) != nil {
+		return name
+	}
+	return path.Join(path.Dir(n.Path), name)
+}
+
+// ListVariables returns the environment of the delivery hook.
+func (n Notification) ListVariables() map[string]string {
 	return map[string]string{
 		"COURIER_FILE_ID":     n.ID.String(),
 		"COURIER_STATION":     n.StationName,
-		"COURIER_PATH":        uploadPath,
-		"COURIER_SOURCE_PATH": sourcePath,
+		"COURIER_PATH":        n.GetUploadPath(),
+		"COURIER_SOURCE_PATH": n.getSourcePath(),
 		"COURIER_IS_CURRENT":  strconv.FormatBool(n.IsCurrent),
 		"COURIER_IS_FINISHED": strconv.FormatBool(!n.IsUnfinished),
 		"COURIER_IS_MISSING":  strconv.FormatBool(n.IsMissing),

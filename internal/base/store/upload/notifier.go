@@ -52,6 +52,8 @@ type Hook struct {
 	Notify func(context.Context, Notification) error
 	// Concurrency limits the calls of Notify that overlap. Zero selects 1.
 	Concurrency int
+	// Direct is set if Notify is the built-in uploader.
+	Direct *Direct
 	// ReportArchival, if not nil, receives the results of Notify at the start and whenever they may have changed.
 	ReportArchival func(custody.Archival)
 	// IsArchivalRequired is [custody.Archival.IsRequired], which a replaced base learns from the fleet.
@@ -70,10 +72,14 @@ type Notifier struct {
 	lifetime   context.Context
 	status     atomic.Pointer[Status]
 
-	runEnded concurrency.Signal
+	runEnded          concurrency.Signal
+	archivalSaveMutex sync.Mutex // taken before mutex
 
 	mutex        sync.Mutex // guards the fields below, and is free during every slow step of a run
 	runs         map[manifest.FileID]*run
+	runningBytes int64
+	hasOutage    bool
+	markers      heldMarkers
 	idleMonitors []*vfs.ChangeMonitor
 	lastErr      error // since the last update of status
 	file         idfile.File
@@ -199,7 +205,7 @@ func (n *Notifier) findPending() custody.IDSet {
 func (n *Notifier) updateStatus() {
 	n.archival.shareUploaded(n.notified)
 	status := Status{n.lastErr, int(n.findPending().Len())}
-	if status.Err == nil && status.PendingCount > 0 {
+	if isResolved := n.options.Direct != nil && !n.hasOutage && n.retries.files.IsEmpty() && n.isSaved; status.Err == nil && status.PendingCount > 0 && !isResolved {
 		status.Err = n.GetStatus().Err
 	}
 	if status.PendingCount == 0 && n.isSaved {

@@ -73,8 +73,11 @@ func (q *retryQueue) recordFailure(id manifest.FileID, previousDelay, runTime ti
 	q.queues[queueIndex] = append(q.queues[queueIndex], scheduledRetry{id, delay, now.Add(delay)})
 }
 
+// forgetFile is for a file that is not in a queue. It then awaits its first run again.
+func (q *retryQueue) forgetFile(id manifest.FileID) { q.files = q.files.Subtract(custody.NewIDSet(id)) }
+
 // recordSuccess also ends a pause, because the hook works.
 func (q *retryQueue) recordSuccess(id manifest.FileID) {
-	q.files = q.files.Subtract(custody.NewIDSet(id))
+	q.forgetFile(id)
 	q.failureCount, q.pause, q.pausedUntil = 0, 0, time.Time{}
 }

@@ -48,10 +48,17 @@ func (r *run) attemptFile(ctx context.Context) {
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return
+	case errors.Is(err, ErrUnavailable):
+		r.waitOutOutage(ctx, err)
+		return
 	case err != nil:
 		r.retries.recordFailure(r.id, r.retryDelay, time.Since(startedAt))
 		r.lastErr = fmt.Errorf("file %s: %w", r.id, err)
-		r.logger.Warn("delivery hook failed", "file", r.id, "error", err)
+		if r.options.Direct != nil {
+			r.logger.Warn("upload failed", "file", r.id, "error", err)
+		} else {
+			r.logger.Warn("delivery hook failed", "file", r.id, "error", err)
+		}
 		return
 	case isUnconfirmed:
 		r.provisional = r.provisional.Union(custody.NewIDSet(r.id))
@@ -65,13 +72,16 @@ func (r *run) attemptFile(ctx context.Context) {
 
 func (r *run) notifyFile(ctx context.Context) (isUnconfirmed bool, err error) {
 	id := r.id
-	err = r.deliveries.UsePinned(id, func(entry *history.Entry) error {
+	err = r.usePinned(func(entry *history.Entry) error {
 		defer func() { r.archival.shareUploaded(r.notified) }()
 		wasUploaded := r.archival.uploadedUnconfirmed.Load().Contains(id)
 		if !r.deliveries.HasFile(entry) {
 			return r.archival.recordResult(entry, wasUploaded)
 		}
-		location, isIntact, err := r.deliveries.FindDelivered(entry)
+		var location tree.Path
+		var isIntact bool
+		var err error
+		r.withoutLock(func() { location, isIntact, err = r.deliveries.FindDelivered(entry) })
 		if err == nil && wasUploaded && r.deliveries.HasUploadCopy(id) { // The copy is of use only for a run as current.
 			var isCurrent bool
 			if isCurrent, isUnconfirmed, err = r.deliveries.CheckCurrent(entry, location); err == nil && !isCurrent {
@@ -103,7 +113,10 @@ func (r *run) notifyFile(ctx context.Context) (isUnconfirmed bool, err error) {
 			return r.archival.recordResult(entry, wasUploaded && !isUnconfirmed)
 		}
 		notification.awaitsConfirmation = isUnconfirmed && entry.Outcome == history.Delivered
-		if err := r.uploadFile(ctx, notification, location.String(), stamp); err != nil {
+		if err := r.uploadFile(ctx, notification, location.String(), stamp); errors.Is(err, ErrNotIntact) {
+			r.logger.Warn("upload skipped, because the file was changed after its delivery", "file", id, "destination", source)
+			return r.archival.recordResult(entry, false)
+		} else if err != nil {
 			return err
 		}
 		if notification.IsMissing {
@@ -112,9 +125,24 @@ func (r *run) notifyFile(ctx context.Context) (isUnconfirmed bool, err error) {
 		if isUnconfirmed {
 			return r.archival.uploadedUnconfirmed.AddIDs(custody.NewIDSet(id))
 		}
-		return r.archival.recordResult(entry, true)
+		if err := r.archival.recordResult(entry, true); err != nil || source != location.String() {
+			return err
+		}
+		return r.removeArchived(entry, source, stamp)
 	})
 	return isUnconfirmed, err
+}
+
+// usePinned frees mutex while it waits for a batch of deliveries.
+func (r *run) usePinned(use func(*history.Entry) error) (err error) {
+	r.withoutLock(func() {
+		err = r.deliveries.UsePinned(r.id, func(entry *history.Entry) error {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			return use(entry)
+		})
+	})
+	return err
 }
 
 // watchUploadSource selects the file for the hook, starts r.monitor and verifies that file. isIntactOrAbsent describes location.
@@ -123,7 +151,11 @@ func (r *run) watchUploadSource(entry *history.Entry, location string, isIntactO
 		source, err = r.selectUploadSource(entry, location)
 	}
 	if err == nil && (isIntactOrAbsent || source != location) {
-		r.monitor.StartWatch(r.fs, source)
+		if r.options.Direct == nil {
+			r.monitor.StartWatch(r.fs, source)
+		} else if info, err := r.fs.Lstat(source); err == nil && !r.archival.archived.Contains(entry.ID) { // The upload verifies it.
+			return source, vfs.GetStamp(info), true, nil
+		}
 		stamp, isIntact, err = r.verifyUpload(entry, source, vfs.Stamp{})
 	}
 	return source, stamp, isIntact, err
@@ -131,6 +163,9 @@ func (r *run) watchUploadSource(entry *history.Entry, location string, isIntactO
 
 // uploadFile runs the hook and checks what it has read. file.Destination is location or an upload copy.
 func (r *run) uploadFile(ctx context.Context, file Notification, location string, verifiedStamp vfs.Stamp) (err error) {
+	if r.options.Direct != nil {
+		return r.uploadDirectly(ctx, file)
+	}
 	original := r.prepareUploadCopy(file)
 	defer func() { r.reviewUploadCopy(ctx, file, location, original, err) }()
 	if original != nil && r.requiresUploadCopy(file) {
