@@ -12,8 +12,8 @@ const (
 	minUplinkSeconds, maxUplinkSeconds = 10, 2 * 3600
 	// uplinkSliceSeconds is the link time of one offer, and of half of all open ones.
 	uplinkSliceSeconds = 300
-	// firstSliceBytes doubles with each confirmation until the rate is known.
-	firstSliceBytes = 1 << 20
+	// minSliceBytes is the size of the first offer. It doubles with each confirmation, up to uplinkSliceSeconds.
+	minSliceBytes = 32 << 10
 )
 
 // uplinkMeter measures the rate of a gateway's link to the base.
@@ -36,32 +36,36 @@ func (c *Contact) IsUplink() bool {
 // measureUplink follows each plan on the uplink.
 func (c *Contact) measureUplink(now fleet.Time) {
 	m := &c.scheduler.uplink
-	if m.busySince != 0 && now > m.busySince {
-		m.busySeconds += min(float64(now-m.busySince), maxUplinkSeconds)
-	}
+	m.busySeconds = m.getBusySeconds(now)
 	if m.busySince = 0; len(c.offered) > 0 {
 		m.busySince = now
 	}
 }
 
-// HasUplinkBeenBusy reports whether transfers have been open on the uplink for minUplinkSeconds in all, up to now.
-func (s *Scheduler) HasUplinkBeenBusy(now fleet.Time) bool {
-	seconds := s.uplink.busySeconds
-	if s.uplink.busySince != 0 {
-		seconds += float64(max(now-s.uplink.busySince, 0))
+// getBusySeconds includes the time for which the present transfers have been open.
+func (m *uplinkMeter) getBusySeconds(now fleet.Time) float64 {
+	if m.busySince == 0 {
+		return m.busySeconds
 	}
-	return seconds >= minUplinkSeconds
+	return m.busySeconds + float64(min(max(now-m.busySince, 0), maxUplinkSeconds))
 }
 
-// GetUplinkSlice returns the size of an offer on the uplink, and whether the open offers leave room for another. The base
-// reserves what it admits, so a slow uplink would otherwise keep files from a faster one.
-func (c *Contact) GetUplinkSlice() (sliceBytes int64, hasRoom bool) {
-	s := c.scheduler
-	sliceBytes = firstSliceBytes + int64(s.uplink.sentBytes)
-	if uplink := s.ledger.GetUplink(s.config.Self); uplink != nil && uplink.BytesPerSecond > 0 {
-		sliceBytes = min(uplink.BytesPerSecond, 1<<40) * uplinkSliceSeconds
+// HasUplinkBeenBusy reports whether transfers have been open on the uplink for minUplinkSeconds in all, up to now.
+func (s *Scheduler) HasUplinkBeenBusy(now fleet.Time) bool {
+	return s.uplink.getBusySeconds(now) >= minUplinkSeconds
+}
+
+// GetUplinkSlice returns the size of the next offer on the uplink, which is not positive if the open ones leave no room. The base
+// reserves what it admits, so a slow uplink would otherwise keep files from a faster one. The size follows the meter,
+// because the published rate lags behind the first confirmation.
+func (c *Contact) GetUplinkSlice() int64 {
+	m := &c.scheduler.uplink
+	sliceBytes := m.sentBytes
+	if seconds := m.getBusySeconds(c.now); seconds > 0 {
+		sliceBytes *= min(uplinkSliceSeconds/seconds, 1)
 	}
-	return sliceBytes, c.offeredBytes < 2*sliceBytes
+	sliceBytes += minSliceBytes
+	return min(int64(sliceBytes), 2*int64(sliceBytes)-c.offeredBytes)
 }
 
 // noteSent counts a confirmed transfer.
@@ -85,8 +89,8 @@ func (s *Scheduler) publishUplink(now fleet.Time) {
 	if isUp := slices.ContainsFunc(s.contacts, (*Contact).IsUplink); isUp != uplink.IsUp || published == nil {
 		uplink.IsUp, uplink.ChangedAt, s.uplink.busySince = isUp, now, 0
 	}
-	if m := &s.uplink; m.busySeconds >= minUplinkSeconds && m.sentBytes > 0 {
-		rate := max(int64(m.sentBytes/m.busySeconds), 1)
+	if m := &s.uplink; s.HasUplinkBeenBusy(now) && m.sentBytes > 0 {
+		rate := max(int64(m.sentBytes/m.getBusySeconds(now)), 1)
 		if max(rate-uplink.BytesPerSecond, uplink.BytesPerSecond-rate) > uplink.BytesPerSecond/8 {
 			uplink.BytesPerSecond = rate
 		}

@@ -72,17 +72,12 @@ func (p *planner) isUplinkSooner() bool {
 
 // isUplinkFull reports whether the contact is an uplink on which only urgent files may be offered.
 func (p *planner) isUplinkFull() bool {
-	if !p.contact.IsUplink() {
-		return false
-	}
-	_, hasRoom := p.contact.GetUplinkSlice()
-	return !hasRoom
+	return p.contact.IsUplink() && p.contact.GetUplinkSlice() <= 0
 }
 
 // limitToUplinkSlice reduces a proposal from b to one slice, and at least one piece.
 func (p *planner) limitToUplinkSlice(proposal *scheduler.Proposal, b *batch) {
-	bytes, _ := p.contact.GetUplinkSlice()
-	if count := max(bytes/proposal.File.PieceBytes(), 1); count < int64(proposal.Count) {
+	if count := max(p.contact.GetUplinkSlice()/proposal.File.PieceBytes(), 1); count < int64(proposal.Count) {
 		proposal.Count = int(count)
 		p.deferRest(proposal.File, b)
 	}

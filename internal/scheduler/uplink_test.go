@@ -1,0 +1,34 @@
+package scheduler_test
+
+import (
+	"testing"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/scheduler"
+)
+
+// A daemon offers all that it may at once, and can plan again before it publishes its rate.
+func TestSlowUplinkReservesTwoSlicesAlsoBeforeItsRateIsPublished(t *testing.T) {
+	const secondsPerPiece, maxOpenSeconds = 200, 2*300 + 200
+	f := newTestFleet(t, "utility")
+	gateway := f.restartNode(f.addRelay(), func(c *scheduler.Config) { c.Kind = fleet.KindGateway })
+	for range 20 {
+		f.acceptFile(8, manifest.PriorityNormal)
+	}
+	f.runContact(f.station, gateway, unlimited)
+	link := f.openLink(gateway, f.base)
+	var open []scheduler.Transfer
+	openSeconds := 0
+	for confirmedCount := range 8 {
+		for transfer, ok := link.sending.PlanTransfer(f.now); ok; transfer, ok = link.sending.PlanTransfer(f.now) {
+			open, openSeconds = append(open, transfer), openSeconds+transfer.Count*secondsPerPiece
+		}
+		if len(open) == 0 || openSeconds > maxOpenSeconds {
+			t.Fatalf("after %d confirmations %d offers need %d s, expected at least one and at most %d s", confirmedCount, len(open), openSeconds, maxOpenSeconds)
+		}
+		f.now += fleet.Time(open[0].Count * secondsPerPiece)
+		link.sending.FinishTransfer(open[0], open[0].Indexes.TakeLowest(open[0].Count))
+		open, openSeconds = open[1:], openSeconds-open[0].Count*secondsPerPiece
+	}
+}
