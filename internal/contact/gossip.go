@@ -78,7 +78,7 @@ func (c *Contact) mergeRecords(encodedRecords recordsMessage) {
 			records = append(records, record)
 		}
 	}
-	known, records := c.node.SeparateKnownFacts(records)
+	known, records := c.node.SeparateKnownRecords(records)
 	records, err := c.node.MergeRecords(records...)
 	if err != nil && !archive.IsKeyWithdrawn(err) {
 		c.reportInvalidData(err)

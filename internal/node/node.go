@@ -206,12 +206,12 @@ func (n *Node) WithState(use func(*State)) {
 	}
 }
 
-// SeparateKnownFacts returns the facts among records that the ledger implies, and the other records. The former need no
-// check of their signatures, and every relay returns outdated acks to a busy base.
-func (n *Node) SeparateKnownFacts(records []*custody.Record) (known, others []*custody.Record) {
+// SeparateKnownRecords returns the records that the ledger implies, and the others. The former need no check of their
+// signatures. Every relay returns outdated acks to a busy base, and in a convoy each hint arrives from every other relay.
+func (n *Node) SeparateKnownRecords(records []*custody.Record) (known, others []*custody.Record) {
 	n.WithState(func(s *State) {
 		for _, record := range records {
-			if s.Ledger.HasFact(record) {
+			if s.Ledger.HasFact(record) || s.Ledger.HasHint(record) {
 				known = append(known, record)
 			} else {
 				others = append(others, record)
