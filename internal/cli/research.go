@@ -7,7 +7,7 @@ var researchFlags = map[string][]string{
 	"run":      {"policy"},
 	"demo":     {"policy"},
 	"emulate":  {"policy", "cooldown", "executable", "packet-level", "blind-stays", "no-ready-signal", "fixed-meetings"},
-	"simulate": {"bundle-size", "member-size", "death-oracle", "index-blind", "tune", "reset-relay-clocks", "restart-relays", "blind-stays", "no-ready-signal", "fixed-meetings"},
+	"simulate": {"bundle-size", "single-count", "member-size", "death-oracle", "index-blind", "tune", "reset-relay-clocks", "restart-relays", "blind-stays", "no-ready-signal", "fixed-meetings"},
 	"compare":  {"tune", "reset-relay-clocks", "restart-relays", "blind-stays", "no-ready-signal", "fixed-meetings"},
 }
 

@@ -63,6 +63,7 @@ Exit codes: 0 finished, 1 failure or a violated promise, 2 invalid usage.`,
 	command.Flags().BoolVar(&flags.runner.DeathOracle, "death-oracle", false, "tell every node at once when a relay is destroyed")
 	command.Flags().BoolVar(&flags.runner.IsIndexBlind, "index-blind", false, "copy random pieces of a fixed code instead of fresh or rarest indexes")
 	command.Flags().Var((*config.Size)(&flags.runner.MaxBundleBytes), "bundle-size", "largest bundle, in place of the stations' own")
+	command.Flags().IntVar(&flags.runner.MaxSingleCount, "single-count", 0, "bundle once `N` files are pending, in place of the stations' own number")
 	command.Flags().Var((*config.Size)(&flags.runner.MaxMemberBytes), "member-size", "largest file that enters a bundle; 1B makes almost none")
 	flags.addTo(command)
 	return command

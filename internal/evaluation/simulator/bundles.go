@@ -24,6 +24,7 @@ func (o *Options) buildBundlingPolicy() bundling.Policy {
 	policy, factor := bundling.NewPolicy(), float64(o.MinPieceBytes)/manifest.DefaultMinPieceBytes
 	policy.MaxBundleBytes = cmp.Or(o.MaxBundleBytes, scenario.ScaleBytes(policy.MaxBundleBytes, factor))
 	policy.MaxMemberBytes = cmp.Or(o.MaxMemberBytes, scenario.ScaleBytes(policy.MaxMemberBytes, factor))
+	policy.MaxSingleCount = cmp.Or(o.MaxSingleCount, policy.MaxSingleCount)
 	return policy
 }
 

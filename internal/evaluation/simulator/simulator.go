@@ -31,8 +31,9 @@ type Options struct {
 	scenario.Operations
 	// MinPieceBytes determines each file's k. Zero selects [manifest.DefaultMinPieceBytes].
 	MinPieceBytes int64
-	// MaxBundleBytes and MaxMemberBytes, unless zero, replace those of the stations' bundling rule.
+	// MaxBundleBytes, MaxMemberBytes and MaxSingleCount, unless zero, replace those of the stations' bundling rule.
 	MaxBundleBytes, MaxMemberBytes int64
+	MaxSingleCount                 int
 	// ResetRelayClocks sets a relay's clock to 1970 between contacts, as a power cut does to a
 	// computer without a real-time clock.
 	ResetRelayClocks bool
