@@ -56,7 +56,11 @@ func TestDeepQueueCrossesShortContacts(t *testing.T) {
 		received := slices.DeleteFunc(hop.receiver.ListFiles(), func(file api.File) bool {
 			return file.PieceCount == 0 && file.State != fleet.FileDelivered
 		})
-		if count := len(received); count < fileCount/10 || count == fileCount {
+		count := len(received)
+		for _, file := range received {
+			count += file.OtherFileCount
+		}
+		if count < fileCount/10 || count == fileCount {
 			t.Errorf("%s has %d of %d files after the short contacts, expected at least a tenth and not all", hop.receiver.Name, count, fileCount)
 		}
 		hop.receiver.Visit(hop.sender)

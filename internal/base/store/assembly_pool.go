@@ -18,7 +18,7 @@ const (
 
 	// maxSmallPoolWorkers files are being written, or share their fsyncs.
 	maxSmallPoolWorkers = 2048
-	bundlePoolWorkers   = 64
+	bundlePoolWorkers   = 512
 
 	minLargePoolWorkers   = 8
 	largePoolBytesPerCore = 16 << 20
@@ -44,7 +44,7 @@ func newAssemblyPools(coderCount int) (small, large, bundles *assemblyPool) {
 	// Small files mostly wait for their fsync, which many can share.
 	small, large = newPool(min(vfs.GetDescriptorShare(8), maxSmallPoolWorkers), smallPoolBytes), newPool(max(minLargePoolWorkers, coderCount/2), largeBytes)
 	// A bundle waits for its members, which need the workers of the other pools.
-	return small, large, &assemblyPool{maxWorkerCount: min(vfs.GetDescriptorShare(64), bundlePoolWorkers), memory: large.memory}
+	return small, large, &assemblyPool{maxWorkerCount: min(vfs.GetDescriptorShare(32), bundlePoolWorkers), memory: large.memory}
 }
 
 // isSmall reports whether f is shorter than one run of the disk. It shares that run and its fsync with other files.

@@ -24,11 +24,12 @@ func (o *Options) buildBundlingPolicy() bundling.Policy {
 	policy, factor := bundling.NewPolicy(), float64(o.MinPieceBytes)/manifest.DefaultMinPieceBytes
 	policy.MaxBundleBytes = cmp.Or(o.MaxBundleBytes, scenario.ScaleBytes(policy.MaxBundleBytes, factor))
 	policy.MaxMemberBytes = cmp.Or(o.MaxMemberBytes, scenario.ScaleBytes(policy.MaxMemberBytes, factor))
+	policy.FullBytes = cmp.Or(o.MaxBundleBytes, scenario.ScaleBytes(policy.FullBytes, factor))
 	policy.MaxSingleCount = cmp.Or(o.MaxSingleCount, policy.MaxSingleCount)
 	return policy
 }
 
-// updateBundlingPolicy applies the relays that the station has heard of.
+// updateBundlingPolicy applies the relays that the station has heard of, and its contacts.
 func (n *node) updateBundlingPolicy() {
 	n.bundlingPolicy = n.sim.options.buildBundlingPolicy()
 	for id, profile := range n.ledger.Profiles() {
@@ -36,12 +37,17 @@ func (n *node) updateBundlingPolicy() {
 			n.bundlingPolicy = n.bundlingPolicy.LimitToRelay(profile.Usage.QuotaBytes)
 		}
 	}
+	n.bundlingPolicy = n.bundlingPolicy.LimitToContacts(n.scheduler.Visits())
+}
+
+func (n *node) fitBundlingPolicy() bundling.Policy {
+	return n.bundlingPolicy.FitToBacklog(n.scheduler.FileBytes())
 }
 
 // isMember reports whether an accepted file waits for a bundle. A link that carries urgent files may afford only one of them.
 func (n *node) isMember(f *file) bool {
 	travelsAlone := n.hasUrgentLink && f.header.Priority == manifest.PriorityUrgent
-	return f.mayBeMember && !travelsAlone && n.bundlingPolicy.IsMember(f.contentBytes, n.store.sourceCount)
+	return f.mayBeMember && !travelsAlone && n.fitBundlingPolicy().IsMember(f.contentBytes, n.store.sourceCount)
 }
 
 // addMember stores an accepted file until a bundle takes it.
@@ -67,7 +73,7 @@ func (n *node) closeBundles(isContactStarting bool) {
 	for index := range n.store.queues {
 		q := &n.store.queues[index]
 		sinceLastClose := time.Duration(min(n.getSeconds()-q.closedAtSeconds, scenario.Day) * float64(time.Second))
-		for n.bundlingPolicy.IsDue(q.class, q.Queue, contact, sinceLastClose) {
+		for n.fitBundlingPolicy().IsDue(q.class, q.Queue, contact, sinceLastClose) {
 			q.closedAtSeconds = n.getSeconds()
 			n.addSource(n.takeBundle(q))
 		}
@@ -77,7 +83,7 @@ func (n *node) closeBundles(isContactStarting bool) {
 // takeBundle removes the oldest members from q and from the store, and returns their bundle.
 func (n *node) takeBundle(q *memberQueue) *file {
 	var taken bundling.Queue
-	for taken.MemberCount < q.MemberCount && n.bundlingPolicy.HasRoom(taken, q.members[taken.MemberCount].SizeBytes) {
+	for taken.MemberCount < q.MemberCount && n.fitBundlingPolicy().HasRoom(taken, q.members[taken.MemberCount].SizeBytes) {
 		taken = bundling.Queue{MemberCount: taken.MemberCount + 1, PayloadBytes: taken.PayloadBytes + q.members[taken.MemberCount].SizeBytes}
 	}
 	oldest := q.members[0]

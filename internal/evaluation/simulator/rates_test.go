@@ -75,9 +75,17 @@ func TestSmallFilesOfALongBacklogTravelInBundles(t *testing.T) {
 	for range 356 {
 		b.AddFile(500, 1)
 	}
-	result := runWithRates(t, b, "first", nil)
+	factory, findErr := policy.Find("first")
+	result, err := simulator.Run(t.Context(), b.Build(), simulator.Options{NewPolicy: factory, MaxSingleCount: 256, MaxBundleBytes: 64 << 20})
+	if findErr != nil || err != nil || len(result.Violations) > 0 {
+		t.Fatalf("errors %v and %v, result %+v", findErr, err, result)
+	}
 	// The first 256 files travel alone in 3 pieces, and the others in two bundles of 16.
 	if result.DeliveredFiles != 356 || result.PeakPieceCount != 256*3+2*16 || result.ByteP99.IsInfinite() {
 		t.Errorf("%d files were delivered in %d pieces, expected 356 in %d", result.DeliveredFiles, result.PeakPieceCount, 256*3+2*16)
+	}
+	// By default a bundle has 1/64 of this backlog, which is at most 5 files in 16 pieces.
+	if result := runWithRates(t, b, "first", nil); result.DeliveredFiles != 356 || result.PeakPieceCount < 356*3 {
+		t.Errorf("%d files were delivered in %d pieces, expected 356 in at least %d", result.DeliveredFiles, result.PeakPieceCount, 356*3)
 	}
 }

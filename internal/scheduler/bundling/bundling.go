@@ -1,5 +1,5 @@
 // Package bundling decides which files of a station share a bundle, and when a bundle closes. It does no I/O, so the
-// station and the simulator apply the same rule. journal/station-bundles.md has the alternatives.
+// station and the simulator apply the same rule. journal/bundle-size.md has the alternatives.
 //
 // An accepted file either travels alone or becomes a member. Members wait in one [Queue] for each [Class], and a
 // closed bundle takes the oldest of them.
@@ -16,6 +16,8 @@ import (
 const (
 	// relayShareDivisor keeps a bundle to a small part of a relay, or the deadlock rules would become the normal case.
 	relayShareDivisor = 8
+	// backlogShareDivisor keeps the wait for the rest of a bundle short beside the wait in the backlog.
+	backlogShareDivisor = 64
 	// MinRelayBytes is the capacity below which a relay has no influence on bundles, because it carries next to nothing.
 	MinRelayBytes = 64 << 10
 	// recentVisitCount contacts show whether the station's contacts are short.
@@ -36,6 +38,8 @@ type Policy struct {
 	// MaxBundleBytes and MaxMemberCount limit the size of a bundle and the number of its members.
 	MaxBundleBytes int64
 	MaxMemberCount int
+	// FullBytes is the size from which a bundle takes no further member, unless MaxBundleBytes is less. It grows with the backlog.
+	FullBytes int64
 	// MaxOfferedCount, unless it is 0, is the number of offered bundles from which no other closes.
 	MaxOfferedCount int
 	// MinInterval and MinUrgentInterval separate the bundles of one class that close during a contact before they are full.
@@ -45,7 +49,7 @@ type Policy struct {
 // NewPolicy returns the policy of a station whose relays are large.
 func NewPolicy() Policy {
 	return Policy{
-		MaxSingleCount: 256, MaxMemberBytes: 4 << 20, MaxBundleBytes: 64 << 20, MaxMemberCount: 1 << 14,
+		MaxSingleCount: 64, MaxMemberBytes: 4 << 20, MaxBundleBytes: 64 << 20, MaxMemberCount: 1 << 14, FullBytes: 1 << 20,
 		MinInterval: time.Second, MinUrgentInterval: 100 * time.Millisecond,
 	}
 }
@@ -78,6 +82,16 @@ func (p Policy) LimitToContacts(visits []custody.Visit) Policy {
 	return p
 }
 
+// FitToBacklog returns p for a station that offers payloads of offeredBytes. No member arrives before its whole bundle, so
+// a bundle is a small part of those. The number of bundles then grows with the logarithm of the backlog.
+func (p Policy) FitToBacklog(offeredBytes int64) Policy {
+	p.FullBytes = max(p.FullBytes, offeredBytes/backlogShareDivisor)
+	p.MaxMemberBytes = min(p.MaxMemberBytes, p.FullBytes/2)
+	return p
+}
+
+func (p Policy) getLimitBytes() int64 { return min(p.FullBytes, p.MaxBundleBytes) }
+
 // IsMember reports whether a file of sizeBytes becomes a member at a station that has pendingCount pending files.
 func (p Policy) IsMember(sizeBytes int64, pendingCount int) bool {
 	return sizeBytes <= p.MaxMemberBytes && pendingCount >= p.MaxSingleCount
@@ -104,7 +118,7 @@ type Queue struct {
 
 // HasRoom reports whether a bundle with the members in bundle may take another of payloadBytes. An empty one takes any.
 func (p Policy) HasRoom(bundle Queue, payloadBytes int64) bool {
-	return bundle.MemberCount == 0 || bundle.MemberCount < p.MaxMemberCount && bundle.PayloadBytes+payloadBytes <= p.MaxBundleBytes
+	return bundle.MemberCount == 0 || bundle.MemberCount < p.MaxMemberCount && bundle.PayloadBytes+payloadBytes <= p.getLimitBytes()
 }
 
 // Contact is what the rule knows about the station's links.
@@ -122,7 +136,7 @@ func (p Policy) IsDue(class Class, waiting Queue, contact Contact, sinceLastClos
 	if class.Priority == manifest.PriorityUrgent {
 		interval = p.MinUrgentInterval
 	}
-	isFull := waiting.MemberCount >= p.MaxMemberCount || waiting.PayloadBytes >= p.MaxBundleBytes
+	isFull := waiting.MemberCount >= p.MaxMemberCount || waiting.PayloadBytes >= p.getLimitBytes()
 	isAwaited := contact.IsOpen && !slices.Contains(contact.IgnoredPriorities, class.Priority)
 	return waiting.MemberCount > 0 && (isFull || contact.IsStarting || isAwaited && sinceLastClose >= interval)
 }
