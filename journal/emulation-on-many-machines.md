@@ -104,8 +104,12 @@ The shares are of the first 28.0 s, in which 90% of the delivered bytes arrived.
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 1 | 0 | 0.0 | 1.0 | 17.0 | 0.0 | 17.0 | 0.0 |
 
+## A base group
+Further `base` rows are kept out of the scenario's nodes, so the simulator, the bounds and the exporters did not change, and only the emulator adds them as nodes without contacts. A new role would have
+touched every loop over nodes. A group runs only with a speed: in slices each node has its own clock, and two members whose faults are days apart could be down at the same real moment.
+The demo therefore plays a compressed timetable in real time. The members share keys, which machines without a coordinator cannot create independently, so `--enroll-group` puts their directories in the fleet directory.
+
 ## What is missing
-- The base is one node. A base group needs a slot for each member in `placement`, a collector for each output tree, and links that reach any member.
 - The check of a relay's pieces matches them to accepted files by ID. With bundles it will match only bundles of one file, unless the station reports each file's bundle.
 - The emulator passes neither `plan.csv` nor `trips.csv` to the nodes.
 - A share loads the whole scenario: 1.9 GB at its peak for 3 million files. With 157 of the 2,535 nodes, its daemons were ready 2.4 s after that.

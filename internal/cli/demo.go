@@ -24,6 +24,7 @@ import (
 
 func newDemoCommand() *cobra.Command {
 	options := emulator.Options{Network: link.Loopback{}, Scale: 1}
+	var memberCount int
 	command := &cobra.Command{
 		Use:   "demo [DIRECTORY]",
 		Short: "Watch files cross a small fleet that loses relays",
@@ -31,11 +32,19 @@ func newDemoCommand() *cobra.Command {
 relays are destroyed with the pieces that they carry; the station repairs the
 loss, and every file is verified at the base.
 
+With --base-members 3, the base is a group, whose leader is also destroyed in
+mid-delivery. That runs in real time, for about half a minute.
+
 With DIRECTORY, the fleet carries its files instead of generated ones. They are
 only read. Nothing is left on disk unless --output-directory is given.`,
 		Example: "  courier demo\n  courier demo ~/Pictures/trip --output-directory demo-run",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if memberCount != 1 && memberCount != 3 && memberCount != 5 {
+				return newUsageError("--base-members is %d, expected 1, 3 or 5", memberCount)
+			} else if memberCount > 1 {
+				options.Speed = demo.GroupSpeed
+			}
 			files := demo.ListSampleFiles()
 			if len(arguments) > 0 {
 				options.SourceDirectory = arguments[0]
@@ -44,7 +53,7 @@ only read. Nothing is left on disk unless --output-directory is given.`,
 				}
 			}
 			defer cancelOnLostOutput(command)()
-			options.Scenario = demo.NewScenario(files)
+			options.Scenario = demo.NewScenario(files, memberCount)
 			if options.KeepDelivered = options.OutputDirectory != ""; !options.KeepDelivered {
 				if options.OutputDirectory, err = os.MkdirTemp("", "courier-demo-"); err != nil {
 					return err
@@ -58,6 +67,7 @@ only read. Nothing is left on disk unless --output-directory is given.`,
 		},
 	}
 	command.Flags().StringVar(&options.OutputDirectory, "output-directory", "", "keep the nodes and the delivered files in this empty or new `DIR`")
+	command.Flags().IntVar(&memberCount, "base-members", 1, "run the base as a group of `N` machines: 1, 3 or 5")
 	addEmulatedNodeFlags(command, &options)
 	return command
 }
@@ -133,10 +143,14 @@ func checkDemoSpace(directory string, s *scenario.Scenario) error {
 
 func runDemo(command *cobra.Command, options emulator.Options) error {
 	stdout := command.OutOrStdout()
+	members, base := options.Scenario.ListMembers(), demo.BaseName
+	if len(members) > 1 {
+		base += fmt.Sprintf(" with %d members", len(members))
+	}
 	fmt.Fprintf(stdout, "Starting %d courier processes: station %s, base %s and %d relays.\n",
-		len(options.Scenario.Nodes), demo.StationName, demo.BaseName, demo.RelayCount)
+		len(options.Scenario.Nodes)+len(members)-1, demo.StationName, base, demo.RelayCount)
 	fmt.Fprint(stdout, "The station and the base never meet, and each link is cut after 5 minutes.\n\n")
-	narrator := demo.NewNarrator(stdout, len(options.Scenario.Files))
+	narrator := demo.NewNarrator(stdout, options.Scenario)
 	options.Observe = func(event audit.Event, _ emulator.Progress) { narrator.NarrateEvent(event) }
 	result, err := runEmulator(command.Context(), options)
 	if err != nil {
@@ -150,9 +164,9 @@ func runDemo(command *cobra.Command, options emulator.Options) error {
 	}
 	fmt.Fprintf(stdout, "\nDelivered %d of %d files (%s), each verified and exactly once, in %.1f s.\n",
 		result.DeliveredFiles, result.OfferedFiles, display.FormatBytes(result.DeliveredBytes), result.WallSeconds)
-	fmt.Fprintf(stdout, "%d of them had lost pieces on the %d destroyed relays.\n", narrator.CountFilesDeliveredAfterLoss(), result.FaultCount)
+	fmt.Fprintf(stdout, "%d of them had lost pieces on the %d destroyed relays.\n", narrator.CountFilesDeliveredAfterLoss(), demo.DestroyedRelayCount)
 	if options.KeepDelivered {
-		fmt.Fprintln(stdout, "The files are in", filepath.Join(options.OutputDirectory, "nodes", demo.BaseName, "delivered", demo.StationName))
+		fmt.Fprintln(stdout, "The files are in", filepath.Join(options.OutputDirectory, "nodes", members[len(members)-1].Name, "delivered", demo.StationName))
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 		Example: "  courier emulate govan --output-directory run --offered-days 2 --scale 0.002",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if options.OutputDirectory == "" {
+			if options.OutputDirectory == "" && !share.enrollsGroup {
 				return newUsageError("--output-directory is required")
 			}
 			if command.Flags().Changed("offered-days") && !(offeredDays > 0) {
@@ -87,7 +87,9 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 				defer network.Close()
 				options.Network = network
 			}
-			if len(options.Machines) > 0 {
+			if share.enrollsGroup {
+				return enrollEmulatedGroup(command, options)
+			} else if len(options.Machines) > 0 {
 				return playShare(command, options)
 			}
 			return emulateScenario(command, options, isJSON)

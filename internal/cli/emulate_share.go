@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -17,8 +18,9 @@ import (
 
 // shareFlags are the flags with which one machine plays its share of an emulation.
 type shareFlags struct {
-	machines []string
-	start    string
+	machines     []string
+	start        string
+	enrollsGroup bool
 }
 
 func (f *shareFlags) addTo(command *cobra.Command, options *emulator.Options) {
@@ -28,6 +30,7 @@ func (f *shareFlags) addTo(command *cobra.Command, options *emulator.Options) {
 	flags.StringVar(&f.start, "start", "", "the `TIME` at which the scenario starts, in Unix seconds or RFC 3339")
 	flags.StringVar(&options.FleetDirectory, "fleet", "", "a copy of one new fleet `DIR` that all machines have")
 	flags.StringVar(&options.ListenHost, "listen", "127.0.0.1", "with --machines, the `HOST` on which the nodes accept contacts")
+	flags.BoolVar(&f.enrollsGroup, "enroll-group", false, "only add the scenario's base group on --machines to --fleet, before that is copied")
 	flags.StringVar(&options.PartPath, "part", "", "write this machine's events to `FILE` (default DIR/history.part)")
 }
 
@@ -38,7 +41,7 @@ func (f *shareFlags) parseInto(command *cobra.Command, options *emulator.Options
 		return newUsageError("--speed is %g, expected a finite number above 0", options.Speed)
 	}
 	if len(f.machines) == 0 {
-		for _, name := range []string{"index", "start", "listen", "part"} {
+		for _, name := range []string{"index", "start", "listen", "part", "enroll-group"} {
 			if isSet(name) {
 				return newUsageError("--%s requires --machines", name)
 			}
@@ -46,6 +49,10 @@ func (f *shareFlags) parseInto(command *cobra.Command, options *emulator.Options
 		return nil
 	}
 	switch {
+	case f.enrollsGroup && options.FleetDirectory == "":
+		return newUsageError("--enroll-group requires --fleet")
+	case f.enrollsGroup:
+		options.Speed, f.start = 1, "0"
 	case options.Speed == 0 || options.FleetDirectory == "" || !isSet("start") || !isSet("index"):
 		return newUsageError("--machines requires --index, --start, --speed and --fleet")
 	case isSet("corpus") || isSet("packet-level") || isSet("json"):
@@ -78,7 +85,17 @@ func playShare(command *cobra.Command, options emulator.Options) (err error) {
 	end := options.Start.Add(time.Duration(options.Scenario.EndSeconds() / options.Speed * float64(time.Second)))
 	fmt.Fprintf(command.ErrOrStderr(), "Machine %d of %d plays from %s to %s.\n",
 		options.MachineIndex, len(options.Machines), options.Start.Format(time.RFC3339), end.Format(time.RFC3339))
-	return emulator.PlayShare(command.Context(), options)
+	if err = emulator.PlayShare(command.Context(), options); errors.Is(err, emulator.ErrGroupNotEnrolled) {
+		return addHint(err, "run this command once with --enroll-group, and then copy the fleet directory to every machine")
+	}
+	return err
+}
+
+func enrollEmulatedGroup(command *cobra.Command, options emulator.Options) (err error) {
+	if options.Executable, err = findNodeExecutable(options.Executable); err != nil {
+		return err
+	}
+	return emulator.EnrollGroup(command.Context(), options)
 }
 
 func newMergePartsCommand() *cobra.Command {

@@ -13,6 +13,7 @@ import (
 // history, which must list a relay's pieces after each of its contacts.
 type Narrator struct {
 	output    io.Writer
+	scenario  *scenario.Scenario
 	fileCount int
 	event     audit.Event
 
@@ -20,12 +21,13 @@ type Narrator struct {
 	filesByID     map[string]*fileState
 	acceptedBytes int64
 	pieceCounts   map[string]map[string]int // by relay and file ID
-	peers         map[string]string         // by node: the peer of its latest contact
 
 	arrivalCount     int // files verified in the base's current contact
 	verifiedCount    int
 	stationStatus    audit.Status
 	narratedAckCount int
+	// memberLossSeconds is when a member of the base group was destroyed, until the next delivery. It is 0 otherwise.
+	memberLossSeconds float64
 }
 
 type fileState struct {
@@ -35,15 +37,15 @@ type fileState struct {
 	unreplacedCount int // lost pieces that the station has not replaced
 }
 
-// NewNarrator returns a narrator for a demo of fileCount files.
-func NewNarrator(output io.Writer, fileCount int) *Narrator {
+// NewNarrator returns a narrator for a result of [NewScenario].
+func NewNarrator(output io.Writer, s *scenario.Scenario) *Narrator {
 	return &Narrator{
 		output:      output,
-		fileCount:   fileCount,
+		scenario:    s,
+		fileCount:   len(s.Files),
 		files:       map[string]*fileState{},
 		filesByID:   map[string]*fileState{},
 		pieceCounts: map[string]map[string]int{},
-		peers:       map[string]string{},
 	}
 }
 
@@ -62,26 +64,61 @@ func (n *Narrator) NarrateEvent(event audit.Event) {
 	case event.Delivered != nil:
 		if file := n.files[event.Delivered.Path]; file != nil && !file.isDelivered && file.sha256 == event.Delivered.SHA256 {
 			file.isDelivered = true
+			n.narrateFailover()
 			n.arrivalCount++
 		}
 	case event.Status != nil && event.Node == StationName:
 		if n.stationStatus = *event.Status; n.stationStatus.PendingFiles == 0 {
+			n.narrateDeliveries()
 			n.narrateAcks() // The run ends before this contact does.
 		}
 	case event.Contact != nil:
-		n.peers[event.Node], n.peers[event.Contact.Peer] = event.Contact.Peer, event.Node
 		n.narrateDeliveries()
 		n.narrateAcks()
 	case event.Inventory != nil:
 		n.narrateTransfer(event.Node, event.Inventory.PieceCounts)
-	case event.Fault != nil && event.Fault.Kind == scenario.FaultDestroy:
+	case event.Fault != nil && event.Node == BaseName:
+		n.narrateMemberLoss()
+	case event.Fault != nil:
 		n.narrateLoss(event.Node)
+	}
+}
+
+// findPeer returns the other end of the latest contact of a node that has started before the current event.
+func (n *Narrator) findPeer(name string) (peer string) {
+	nodes := n.scenario.Nodes
+	for _, contact := range n.scenario.Contacts {
+		if contact.StartSeconds >= n.event.TimeSeconds {
+			break
+		} else if nodes[contact.NodeA].Name == name {
+			peer = nodes[contact.NodeB].Name
+		} else if nodes[contact.NodeB].Name == name {
+			peer = nodes[contact.NodeA].Name
+		}
+	}
+	return peer
+}
+
+func (n *Narrator) narrateMemberLoss() {
+	n.narrateDeliveries()
+	role := "a member"
+	if n.event.Fault.HitsLeader {
+		role = "the leader"
+	}
+	n.printLine("LOSS", "%s, %s of the base group, destroyed in mid-contact after %d of %d deliveries", BaseName, role, n.verifiedCount, n.fileCount)
+	n.memberLossSeconds = n.event.TimeSeconds
+}
+
+func (n *Narrator) narrateFailover() {
+	if n.memberLossSeconds > 0 && n.event.TimeSeconds > n.memberLossSeconds {
+		n.printLine("FAILOVER", "%s has a new file %.1f s of real time after the loss", n.event.Node, (n.event.TimeSeconds-n.memberLossSeconds)/GroupSpeed)
+		n.memberLossSeconds = 0
 	}
 }
 
 func (n *Narrator) narrateTransfer(relay string, pieceCounts map[string]int) {
 	var pieceCount, fileCount, replacementCount int
-	peer := n.peers[relay]
+	peer := n.findPeer(relay)
 	for id, count := range pieceCounts {
 		gainedCount, file := count-n.pieceCounts[relay][id], n.filesByID[id]
 		if gainedCount <= 0 || file == nil {
@@ -124,8 +161,11 @@ func (n *Narrator) narrateDeliveries() {
 		return
 	}
 	n.verifiedCount += n.arrivalCount
-	n.printLine("DELIVER", "%s -> %s: %s rebuilt, SHA-256 verified (%d/%d)",
-		n.peers[BaseName], BaseName, formatFileCount(n.arrivalCount), n.verifiedCount, n.fileCount)
+	route := "base group" // Its contacts overlap.
+	if len(n.scenario.Group.OtherMembers) == 0 {
+		route = n.findPeer(BaseName) + " -> " + BaseName
+	}
+	n.printLine("DELIVER", "%s: %s rebuilt, SHA-256 verified (%d/%d)", route, formatFileCount(n.arrivalCount), n.verifiedCount, n.fileCount)
 	n.arrivalCount = 0
 }
 

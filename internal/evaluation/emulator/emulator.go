@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -108,7 +109,7 @@ type emulation struct {
 	fileIndexes map[string]int // by STATION/PATH, of the files that this machine offers or receives
 	content     contentSource
 	history     historyWriter
-	uplink      *uplink // nil unless the base is on this machine
+	baseIndexes []int // of the base, or of the members of a base group
 
 	timeline *timeline // without a speed
 	share    *share    // with a speed
@@ -145,7 +146,11 @@ func newEmulation(options Options) (_ *emulation, err error) {
 	if e.Speed != 0 && e.getSlackSeconds() > 0 {
 		return nil, errors.New("stays cannot be emulated at a fixed speed, because machines would disagree about the contacts")
 	}
-	e.Scenario = options.Scenario.Scale(options.Scale)
+	e.Scenario = addMemberNodes(options.Scenario.Scale(options.Scale))
+	e.baseIndexes = listBaseIndexes(e.Scenario)
+	if _, isLoopback := e.Network.(link.Loopback); e.hasGroup() && (e.Speed == 0 || !isLoopback) {
+		return nil, errors.New("a base group needs --speed or --real-time without --packet-level, because its members elect a leader in real time")
+	}
 	for _, directory := range []*string{&e.OutputDirectory, &e.SourceDirectory, &e.OffersDirectory} {
 		if *directory != "" {
 			if *directory, err = filepath.Abs(*directory); err != nil {
@@ -173,9 +178,14 @@ func (e *emulation) createNodes(isLocal func(nodeIndex int) bool) {
 			e.localNodes = append(e.localNodes, e.nodes[index])
 		}
 	}
-	if base := e.nodes[e.Scenario.BaseIndex()]; base != nil {
-		e.uplink = &uplink{base: base, keptPaths: map[string]bool{}, prefixReaders: map[string]*prefixReader{}}
+	for _, base := range e.listLocalBases() {
+		base.uplink = &uplink{base: base, keptPaths: map[string]bool{}, prefixReaders: map[string]*prefixReader{}}
 	}
+}
+
+// listLocalBases returns the base, or the members of a base group, as far as they are on this machine.
+func (e *emulation) listLocalBases() []*node {
+	return slices.DeleteFunc(slices.Clone(e.localNodes), func(n *node) bool { return n.Role != scenario.RoleBase })
 }
 
 // closeNodes stops the daemons, and returns what they have used.
@@ -239,6 +249,8 @@ func createEmptyDirectory(path string) error {
 
 func (e *emulation) getFleetDirectory() string { return filepath.Join(e.OutputDirectory, "fleet") }
 
+func (e *emulation) getNodesDirectory() string { return filepath.Join(e.OutputDirectory, "nodes") }
+
 // getOffersDirectory returns a directory that only this machine's emulator uses, and removes at the end.
 func (e *emulation) getOffersDirectory() string {
 	if e.OffersDirectory == "" {
@@ -265,8 +277,16 @@ func (e *emulation) startFleet(ctx context.Context) error {
 	if err := e.createFleet(ctx); err != nil {
 		return err
 	}
+	if e.hasGroup() {
+		if err := e.createMemberDirectories(ctx); err != nil {
+			return err
+		}
+	}
 	err := e.forEachNode(ctx, func(n *node, ctx context.Context) error { return runSteps(ctx, n.enroll, n.startDaemon) })
 	if err != nil {
+		return err
+	}
+	if err := e.forEachNode(ctx, (*node).waitForVoters); err != nil {
 		return err
 	}
 	if err := e.importPlan(ctx); err != nil {

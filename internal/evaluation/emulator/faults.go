@@ -108,12 +108,12 @@ func (n *node) beginFault(ctx context.Context, action faultAction) error {
 	if err := n.recordState(ctx, true); err != nil {
 		return err
 	}
-	fault := action.fault
+	fault, isLeader := action.fault, n.isLeader(ctx)
 	n.faults.addInForce(fault.Kind, 1)
 	if err := errors.Join(n.enforceFaults(ctx), n.collectDeliveries()); err != nil {
 		return err
 	}
-	n.recordEvent(audit.Event{Fault: &audit.Fault{Kind: fault.Kind}})
+	n.recordEvent(audit.Event{Fault: &audit.Fault{Kind: fault.Kind, HitsLeader: isLeader}})
 	if err := n.emulation.history.sync(); err != nil { // No damage may outlive its event.
 		return err
 	}

@@ -49,10 +49,10 @@ func MergeParts(s *scenario.Scenario, options MergeOptions) (Result, *scenario.S
 	played := LimitScenario(s, plan.EndSeconds)
 	played.Files = s.Files[:min(plan.FileCount, len(s.Files))]
 	played = played.Scale(plan.Scale)
-	if digest := computeScenarioDigest(played); digest != plan.ScenarioDigest {
+	if digest := computeScenarioDigest(addMemberNodes(played)); digest != plan.ScenarioDigest {
 		return Result{}, nil, fmt.Errorf("part %q is of another scenario: its digest is %s, expected %s", options.PartPaths[0], plan.ScenarioDigest, digest)
 	}
-	result, err := mergeParts(played, options)
+	result, err := mergeParts(addMemberNodes(played), options)
 	return result, played, err
 }
 
@@ -72,6 +72,9 @@ func mergeParts(s *scenario.Scenario, options MergeOptions) (Result, error) {
 	events := orderEvents(parts, options.ClockTolerance.Seconds()*plan.Speed)
 	for _, event := range events {
 		r.noteAcceptance(event)
+	}
+	if len(listBaseIndexes(s)) > 1 {
+		markReplicas(events)
 	}
 	for _, event := range events {
 		r.appendEvent(event)
@@ -123,6 +126,7 @@ func readParts(s *scenario.Scenario, paths []string) (plan part.Plan, parts []*p
 // a delivery comes that much before its time.
 func orderEvents(parts []*part.Part, toleranceSeconds float64) (events []audit.Event) {
 	type delivery struct {
+		node    string
 		file    audit.File
 		seconds float64
 	}
@@ -134,7 +138,7 @@ func orderEvents(parts []*part.Part, toleranceSeconds float64) (events []audit.E
 		recorded := map[delivery]bool{}
 		for _, event := range next.Events {
 			if event.Delivered != nil && len(next.Launches) > 1 {
-				key := delivery{*event.Delivered, event.TimeSeconds}
+				key := delivery{event.Node, *event.Delivered, event.TimeSeconds}
 				if recorded[key] {
 					continue
 				}

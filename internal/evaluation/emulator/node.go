@@ -58,10 +58,11 @@ type node struct {
 	instrument       instrument // of a station
 	inventorySeconds float64    // when its pieces or carriers were last listed
 	acks             ackSampler // of a station, with a speed
+	uplink           *uplink    // of a base
 }
 
 func newNode(e *emulation, index int) *node {
-	directory := filepath.Join(e.OutputDirectory, "nodes", e.Scenario.Nodes[index].Name)
+	directory := filepath.Join(e.getNodesDirectory(), e.Scenario.Nodes[index].Name)
 	dialDaemon := func(ctx context.Context, _, address string) (net.Conn, error) {
 		return e.Network.DialNode(ctx, e.Scenario.Nodes[index].Name, address)
 	}
@@ -71,7 +72,7 @@ func newNode(e *emulation, index int) *node {
 		index:      index,
 		directory:  directory,
 		client:     api.NewClient(directory).WithDialer(dialDaemon),
-		faults:     faultState{actions: planFaultActions(e.Scenario.Faults, index)},
+		faults:     faultState{actions: planFaultActions(e.listFaults(), index)},
 		driver:     newDriver(e, index),
 		offers:     newOfferQueue(e.Scenario.Files, index),
 		instrument: newInstrument(e, index),
@@ -79,12 +80,12 @@ func newNode(e *emulation, index int) *node {
 }
 
 // enroll creates the node directory as an operator would, and adapts its configuration.
-func (n *node) enroll(ctx context.Context) error {
+func (n *node) enroll(ctx context.Context) (err error) {
 	e := n.emulation
-	err := runCommand(ctx, e.Executable, "init", "node", n.directory,
-		"--fleet", e.getFleetDirectory(), "--name", n.Name, "--role", string(n.Role), "--kind", n.Kind)
-	if err != nil {
-		return err
+	if !n.isMember() { // See createMemberDirectories.
+		if err := enrollNode(ctx, e.Executable, n.Node, e.getFleetDirectory(), n.directory); err != nil {
+			return err
+		}
 	}
 	if n.settings, err = config.Load(n.directory); err != nil {
 		return err
@@ -98,7 +99,7 @@ func (n *node) enroll(ctx context.Context) error {
 	n.settings.MinPieceBytes = config.Size(scenario.ScaleBytes(int64(n.settings.MinPieceBytes), e.Scale))
 	n.settings.MaxFileBytes = config.Size(scenario.ScaleBytes(int64(n.settings.MaxFileBytes), e.Scale))
 	n.settings.StatusListen = ""
-	if n.Role == scenario.RoleBase {
+	if n.index == e.baseIndexes[len(e.baseIndexes)-1] { // The demo destroys the first member.
 		n.settings.StatusListen = e.StatusListen
 	}
 	if e.Speed == 0 {
@@ -109,6 +110,10 @@ func (n *node) enroll(ctx context.Context) error {
 		return fmt.Errorf("configure %s: %w", n.Name, err)
 	}
 	return errors.Join(n.createControlPage(), n.copyEmptyStore())
+}
+
+func enrollNode(ctx context.Context, executable string, node scenario.Node, fleetDirectory, directory string) error {
+	return runCommand(ctx, executable, "init", "node", directory, "--fleet", fleetDirectory, "--name", node.Name, "--role", string(node.Role), "--kind", node.Kind)
 }
 
 func (n *node) createControlPage() (err error) {
@@ -140,6 +145,9 @@ func (n *node) startDaemon(ctx context.Context) error {
 	}
 	n.processID.Store(int64(n.process.command.Process.Pid))
 	err = n.callDaemon(ctx, "start", func(ctx context.Context) error {
+		if n.isMember() { // The group may have no leader.
+			return n.pollGroup(ctx, func(api.Group) bool { return true })
+		}
 		if err := n.client.Wait(ctx, api.ConditionReady); err != nil {
 			return err
 		}

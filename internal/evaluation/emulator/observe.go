@@ -62,7 +62,9 @@ func convertStatus(status api.Status) audit.Status {
 
 // recordState records the status of a node that is up and, if withInventory, a relay's pieces or a station's carriers.
 func (n *node) recordState(ctx context.Context, withInventory bool) error {
-	if !n.isUp() {
+	if n.isMember() { // Its group may have no leader, and a collection would delay the fault that follows.
+		return nil
+	} else if !n.isUp() {
 		return n.collectDeliveries()
 	}
 	status, err := n.getStatus(ctx)
@@ -118,16 +120,22 @@ func (n *node) recordInventory(ctx context.Context) error {
 // moment of a contact, so this comes between reading a node's state and recording it. With a speed, the
 // share collects them instead, and dates each one.
 func (n *node) collectDeliveries() error {
+	if n.isMember() {
+		return n.uplink.collectDeliveries(n.nowSeconds)
+	}
 	if n.emulation.Speed > 0 || (n.Role != scenario.RoleBase && !n.sharesContactGroupWithBase) {
 		return nil
 	}
-	return n.emulation.uplink.collectDeliveries(n.nowSeconds)
+	return n.emulation.nodes[n.emulation.baseIndexes[0]].uplink.collectDeliveries(n.nowSeconds)
 }
 
 // recordFinalState records the node's state and the payload that is left on its disk.
 func (n *node) recordFinalState(ctx context.Context) error {
 	// Clocks differ when a run finishes early, and these events must follow those of every node.
 	n.nowSeconds = n.emulation.Scenario.EndSeconds() + silenceSeconds
+	if n.isMember() {
+		return n.recordFinalMemberState(ctx)
+	}
 	if err := n.recordState(ctx, true); err != nil || !n.isUp() || n.faults.fullDiskCount > 0 {
 		return err
 	}

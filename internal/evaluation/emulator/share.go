@@ -64,6 +64,8 @@ type share struct {
 	mutex    sync.Mutex
 	lag      part.Lag // since the last sample
 	progress Progress
+	// deliveredCounts has the files that each base of this machine has delivered.
+	deliveredCounts map[string]int
 }
 
 // PlayShare plays one machine's share of a scenario until the contacts end, and writes the part that [MergeParts]
@@ -79,7 +81,7 @@ func PlayShare(ctx context.Context, options Options) error {
 func (e *emulation) runShare(ctx context.Context) (err error) {
 	launchTime := time.Now()
 	e.PartPath = cmp.Or(e.PartPath, filepath.Join(e.OutputDirectory, "history.part"))
-	s := &share{emulation: e, progress: Progress{OfferedFiles: len(e.Scenario.Files)}, plan: part.Plan{
+	s := &share{emulation: e, deliveredCounts: map[string]int{}, progress: Progress{OfferedFiles: len(e.Scenario.Files)}, plan: part.Plan{
 		ScenarioDigest: computeScenarioDigest(e.Scenario), FileCount: len(e.Scenario.Files), EndSeconds: e.Scenario.EndSeconds(),
 		Scale: e.Scale, Seed: e.Seed, Speed: e.Speed, Machines: e.Machines,
 	}}
@@ -101,7 +103,8 @@ func (e *emulation) runShare(ctx context.Context) (err error) {
 		}
 	}
 	e.createNodes(func(nodeIndex int) bool { return s.slots[nodeIndex].MachineIndex == e.MachineIndex })
-	e.fileIndexes = indexFiles(e.Scenario, func(station int) bool { return e.uplink != nil || e.nodes[station] != nil })
+	hasBase := len(e.listLocalBases()) > 0
+	e.fileIndexes = indexFiles(e.Scenario, func(station int) bool { return hasBase || e.nodes[station] != nil })
 
 	startDaemons := e.startFleet
 	if earlier != nil {
@@ -123,7 +126,7 @@ func (e *emulation) runShare(ctx context.Context) (err error) {
 // computeScenarioDigest identifies s, so that parts of different scenarios are not merged.
 func computeScenarioDigest(s *scenario.Scenario) string {
 	hash := sha256.New()
-	fmt.Fprint(hash, s.Nodes, s.Contacts, s.Faults, s.Plan, s.Trips)
+	fmt.Fprint(hash, s.Nodes, s.Contacts, s.Faults, s.Group.Faults, s.Plan, s.Trips)
 	var row []byte
 	for index := range s.Files {
 		file := &s.Files[index]
@@ -156,7 +159,9 @@ func (s *share) openPart(launchTime time.Time, isResumed bool) (err error) {
 
 // getBindAddress returns where a node of this machine must listen, or "" for any loopback port.
 func (e *emulation) getBindAddress(nodeIndex int) string {
-	if len(e.Machines) == 0 {
+	if n := e.nodes[nodeIndex]; len(e.Machines) == 0 && n.isMember() {
+		return n.getListenAddress()
+	} else if len(e.Machines) == 0 {
 		return ""
 	}
 	return net.JoinHostPort(e.ListenHost, strconv.Itoa(e.share.slots[nodeIndex].Port))
@@ -211,7 +216,8 @@ func (s *share) addEvent(event audit.Event) {
 	if event.Accepted != nil {
 		s.progress.AcceptedFiles++
 	} else if event.Delivered != nil {
-		s.progress.DeliveredFiles++
+		s.deliveredCounts[event.Node]++
+		s.progress.DeliveredFiles = max(s.progress.DeliveredFiles, s.deliveredCounts[event.Node])
 	}
 	s.Observe(event, s.progress)
 }
@@ -242,8 +248,8 @@ func (s *share) playScenario(ctx context.Context) error {
 	repeatTask(clockInterval, s.setClocks)
 	repeatTask(sampleInterval, s.newMeter().recordSample)
 	repeatTask(syncInterval, s.sync)
-	if s.uplink != nil {
-		repeatTask(collectionInterval, func() error { return s.uplink.collectDeliveries(s.getSeconds()) })
+	for _, base := range s.listLocalBases() {
+		repeatTask(collectionInterval, func() error { return base.uplink.collectDeliveries(s.getSeconds()) })
 	}
 	group.Go(func() error {
 		defer close(played)
@@ -277,7 +283,9 @@ func (s *share) playNodesAndLinks(ctx context.Context) error {
 	sessions := planSessions(s.Scenario)
 	for _, n := range s.localNodes {
 		player := &nodePlayer{node: n, share: s, noteAcked: sync.OnceFunc(noteAcked)}
-		player.polls = pollSchedule{sessions: sessions[n.index], intervalSeconds: statusInterval.Seconds() * s.Speed}
+		if !n.isMember() {
+			player.polls = pollSchedule{sessions: sessions[n.index], intervalSeconds: statusInterval.Seconds() * s.Speed}
+		}
 		if n.Role == scenario.RoleStation {
 			group.Go(func() error {
 				n.watchAcks(schedule, sessions[n.index])

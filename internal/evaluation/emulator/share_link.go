@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"courier/internal/evaluation/emulator/audit"
@@ -52,13 +53,19 @@ func (s *share) planLinks() []*linkPlan {
 // playLink keeps the daemons connected until the contact or ctx ends, and records the traffic.
 func (s *share) playLink(ctx context.Context, plan *linkPlan) error {
 	dialer, peerName := s.nodes[plan.NodeA], s.Scenario.Nodes[plan.NodeB].Name
+	listeners := []int{plan.NodeB}
+	if plan.NodeB == s.baseIndexes[0] {
+		listeners = s.baseIndexes
+	}
+	var dialCount atomic.Int64
 	opened, err := s.Network.OpenLink(ctx, link.Spec{
 		Nodes: [2]string{dialer.Name, peerName},
 		GetListenAddress: func() string {
+			listener := listeners[int(dialCount.Add(1)-1)%len(listeners)] // Each dial tries the next member of a base group.
 			if len(s.Machines) == 0 {
-				return s.nodes[plan.NodeB].getListenAddress()
+				return s.nodes[listener].getListenAddress()
 			}
-			return s.slots[plan.NodeB].GetAddress(s.Machines)
+			return s.slots[listener].GetAddress(s.Machines)
 		},
 		RealTime:       true,
 		BytesPerSecond: plan.BytesPerSecond() * s.Speed,

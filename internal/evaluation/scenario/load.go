@@ -50,8 +50,8 @@ func Load(directory string) (*Scenario, error) {
 	if err := read(nodesSchema, l.parseNode); err != nil {
 		return nil, err
 	}
-	if baseCount, stationCount := l.CountNodes(RoleBase), l.CountNodes(RoleStation); baseCount != 1 || stationCount == 0 {
-		return nil, fmt.Errorf("%s has %d bases and %d stations, expected 1 base and at least 1 station",
+	if baseCount, stationCount := l.CountNodes(RoleBase), l.CountNodes(RoleStation); baseCount == 0 || stationCount == 0 {
+		return nil, fmt.Errorf("%s has %d bases and %d stations, expected at least 1 of each",
 			filepath.Join(directory, nodesSchema.fileName), baseCount, stationCount)
 	}
 	if err := read(contactsSchema, l.parseContact); err != nil {
@@ -98,16 +98,30 @@ func (l *loader) parseNode(r *row) {
 	if !IsValidName(node.Name) {
 		r.setError("name is %q, expected only a-z, 0-9 and -", node.Name)
 	}
-	if _, exists := l.nodeIndexes[node.Name]; exists {
+	if _, exists := l.nodeIndexes[node.Name]; exists || l.findMember(node.Name) >= 0 {
 		r.setError("name %q is not unique", node.Name)
+	}
+	if node.Role == RoleBase && l.BaseIndex() >= 0 {
+		l.Group.OtherMembers = append(l.Group.OtherMembers, node)
+		return
 	}
 	l.nodeIndexes[node.Name] = len(l.Nodes)
 	l.Nodes = append(l.Nodes, node)
 }
 
+// findMember returns the position of a name in the base group, or -1.
+func (l *loader) findMember(name string) int {
+	if len(l.Group.OtherMembers) == 0 {
+		return -1
+	}
+	return slices.IndexFunc(l.ListMembers(), func(member Node) bool { return strings.EqualFold(member.Name, name) })
+}
+
 func (l *loader) getNodeIndex(r *row, column string) int {
 	index, exists := l.nodeIndexes[strings.ToLower(r.getText(column))]
-	if !exists {
+	if !exists && l.findMember(r.getText(column)) >= 0 {
+		r.setError("%s %q is a further member of the base group, expected its first member %q", column, r.getText(column), l.Nodes[l.BaseIndex()].Name)
+	} else if !exists {
 		r.setError("%s %q is not in %s", column, r.getText(column), nodesSchema.fileName)
 	}
 	return index
@@ -180,9 +194,13 @@ func (l *loader) parseFile(r *row) {
 }
 
 func (l *loader) parseFault(r *row) {
+	faults, nodeIndex := &l.Group.Faults, l.findMember(r.getText("node"))
+	if nodeIndex < 0 {
+		faults, nodeIndex = &l.Faults, l.getNodeIndex(r, "node")
+	}
 	fault := Fault{
 		TimeSeconds: r.getNumber("time_s", 0, MaxSeconds),
-		Node:        l.getNodeIndex(r, "node"),
+		Node:        nodeIndex,
 		Kind: getChoice(r, "fault", "", FaultDestroy, FaultCrash, FaultPause, FaultWipe,
 			FaultRollback, FaultCorrupt, FaultClockSkew, FaultDiskFull),
 		DurationSeconds: r.getOptionalNumber("duration_s", 0, MaxSeconds, 0),
@@ -197,7 +215,7 @@ func (l *loader) parseFault(r *row) {
 		fault.Value = r.getNumber("value", -MaxSeconds, MaxSeconds)
 	default: // The other faults have no value.
 	}
-	l.Faults = append(l.Faults, fault)
+	*faults = append(*faults, fault)
 }
 
 // checkOverlaps returns an error if a pair of nodes has two contacts at once. Contacts must be sorted.

@@ -21,6 +21,16 @@ func (s *Scenario) Save(directory string) error {
 	for index, contact := range s.Contacts {
 		contacts[index].Contact = contact
 	}
+	var faults [][]string
+	addFault := func(name string, f Fault) {
+		faults = append(faults, []string{formatNumber(f.TimeSeconds), name, string(f.Kind), formatNumber(f.DurationSeconds), formatNumber(f.Value)})
+	}
+	for _, fault := range s.Faults {
+		addFault(getName(fault.Node), fault)
+	}
+	for _, fault := range s.Group.Faults {
+		addFault(s.ListMembers()[fault.Node].Name, fault)
+	}
 	var planErr, tripsErr, stopsErr error
 	if len(s.Plan) > 0 {
 		planErr = writeTable(directory, planSchema, s.Plan, func(c PlannedContact) []string {
@@ -38,7 +48,7 @@ func (s *Scenario) Save(directory string) error {
 		})
 	}
 	return errors.Join(planErr, tripsErr, stopsErr,
-		writeTable(directory, nodesSchema, s.Nodes, func(n Node) []string {
+		writeTable(directory, nodesSchema, slices.Concat(s.Nodes, s.Group.OtherMembers), func(n Node) []string {
 			return append([]string{n.Name, string(n.Role), strconv.FormatInt(n.DiskBytes, 10), n.Kind}, n.formatCells()...)
 		}),
 		writeTable(directory, contactsSchema, append(contacts, s.MeteredContacts...), func(c MeteredContact) []string {
@@ -55,9 +65,7 @@ func (s *Scenario) Save(directory string) error {
 				formatOptionalNumber(f.CompressionRatio), formatOptionalNumber(f.GrowthSeconds),
 			}
 		}),
-		writeTable(directory, faultsSchema, s.Faults, func(f Fault) []string {
-			return []string{formatNumber(f.TimeSeconds), getName(f.Node), string(f.Kind), formatNumber(f.DurationSeconds), formatNumber(f.Value)}
-		}),
+		writeTable(directory, faultsSchema, faults, func(cells []string) []string { return cells }),
 	)
 }
 

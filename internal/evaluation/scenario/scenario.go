@@ -35,6 +35,7 @@ type Scenario struct {
 	Contacts []Contact
 	Files    []File
 	Faults   []Fault
+	Group    Group
 	// MeteredContacts are not in Contacts. Only the simulator plays them.
 	MeteredContacts []MeteredContact
 	// Plan and Trips are what operators can tell the nodes. Either may be wrong.
@@ -193,5 +194,7 @@ func (s *Scenario) Sort() {
 	sortMeteredContacts(s.MeteredContacts)
 	slices.SortStableFunc(s.Stops, func(a, b Stop) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
 	slices.SortStableFunc(s.Trips, func(a, b Trip) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })
-	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })
+	for _, faults := range [][]Fault{s.Faults, s.Group.Faults} {
+		slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })
+	}
 }

@@ -26,9 +26,12 @@ func (s *Scenario) CheckFactor(name string, factor float64) error {
 func (s *Scenario) Scale(factor float64) *Scenario {
 	scaled := s.MultiplyLoad(factor)
 	scaled.Nodes, scaled.Contacts = slices.Clone(s.Nodes), slices.Clone(s.Contacts)
-	for i := range scaled.Nodes {
-		scaled.Nodes[i].DiskBytes = ScaleBytes(scaled.Nodes[i].DiskBytes, factor)
-		scaled.Nodes[i].multiply(factor)
+	scaled.Group.OtherMembers = slices.Clone(s.Group.OtherMembers)
+	for _, nodes := range [][]Node{scaled.Nodes, scaled.Group.OtherMembers} {
+		for i := range nodes {
+			nodes[i].DiskBytes = ScaleBytes(nodes[i].DiskBytes, factor)
+			nodes[i].multiply(factor)
+		}
 	}
 	for i := range scaled.Contacts {
 		scaled.Contacts[i].MbitPerSecond *= factor

@@ -76,6 +76,9 @@ type simulation struct {
 // Run simulates a scenario until every station has the acks of all its files or the contacts end. It returns
 // [ErrDeadlineMissed], or an error if ctx is cancelled or two node names have the same ID.
 func Run(ctx context.Context, offered *scenario.Scenario, options Options) (*Result, error) {
+	if err := offered.CheckQuorum(); err != nil { // A base group is simulated as a base that never fails.
+		return nil, err
+	}
 	payloads := offered.ConvertToPayloads()
 	s := payloads.Scenario
 	options.MinPieceBytes = cmp.Or(options.MinPieceBytes, manifest.DefaultMinPieceBytes)

@@ -30,6 +30,8 @@ type fileState struct {
 	offered   File
 	station   *nodeState
 	delivered bool
+	// trees has the bit of each base or member in whose output tree the file has appeared.
+	trees uint64
 	// deliveryIndex is the index of the event that delivered the file.
 	deliveryIndex int
 }
@@ -50,6 +52,9 @@ type nodeState struct {
 	pieceCounts    map[string]int      // the pieces that this relay must hold until they are delivered
 	corrupted      bool                // the node may find and drop damaged data at any later time
 	wasRolledBack  bool
+	treeBit        uint64 // of a base or a member
+	treeFileCount  int
+	hasLostStore   bool
 }
 
 // Checker checks a history against the promises. It is not safe for concurrent use.
@@ -75,8 +80,12 @@ func NewChecker(nodes []scenario.Node) *Checker {
 		filesByID:   map[string]*fileState{},
 		withdrawals: map[string]withdrawal{},
 	}
+	treeBit := uint64(1)
 	for _, node := range nodes {
 		c.nodes[node.Name] = &nodeState{Node: node, sources: map[*fileState]bool{}}
+		if node.Role == scenario.RoleBase {
+			c.nodes[node.Name].treeBit, treeBit = treeBit, treeBit<<1
+		}
 	}
 	return c
 }
@@ -94,7 +103,11 @@ func (c *Checker) CheckEvent(event Event) {
 	case event.Refused != nil:
 		c.totals.RefusedOffers++
 	case event.Delivered != nil:
-		c.checkDelivery(*event.Delivered)
+		c.checkDelivery(node, *event.Delivered)
+	case event.Replica != nil:
+		c.checkDelivery(node, *event.Replica)
+	case event.FinalTree:
+		c.checkTree(node)
 	case event.Readable != nil && !event.Readable.IsIntact:
 		c.addViolation("delivery", "the first %d bytes of the growing %q differ from those written", event.Readable.SizeBytes, event.Readable.Path)
 	case event.Acked != nil:
@@ -174,7 +187,7 @@ func (c *Checker) checkContent(promise string, actual, expected File) {
 	}
 }
 
-func (c *Checker) checkDelivery(delivered File) {
+func (c *Checker) checkDelivery(base *nodeState, delivered File) {
 	file := c.filesByPath[delivered.Path]
 	if file == nil {
 		c.addViolation("delivery", "%q is in the output tree but was never offered", delivered.Path)
@@ -185,8 +198,12 @@ func (c *Checker) checkDelivery(delivered File) {
 		c.addViolation("delivery", "%q has the mtime %d ns, expected %d ns",
 			delivered.Path, delivered.ModTimeNanos, file.offered.ModTimeNanos)
 	}
-	if file.delivered {
+	if file.trees&base.treeBit != 0 {
 		c.addViolation("delivery", "%q was delivered again", delivered.Path)
+		return
+	}
+	file.trees |= base.treeBit
+	if base.treeFileCount++; file.delivered {
 		return
 	}
 	file.delivered, file.deliveryIndex = true, c.eventIndex
@@ -195,12 +212,21 @@ func (c *Checker) checkDelivery(delivered File) {
 	delete(file.station.sources, file)
 }
 
+// checkTree judges a member of a base group once every file is delivered. One that has lost its store cannot get the
+// files that the emulator has taken from the other trees.
+func (c *Checker) checkTree(member *nodeState) {
+	if c.deliveredCount == c.totals.AcceptedFiles && member.treeFileCount < c.deliveredCount && !member.hasLostStore {
+		c.addViolation("replication", "%d of the %d delivered files have appeared in its tree", member.treeFileCount, c.deliveredCount)
+	}
+}
+
 // exemptFault releases a node from retaining what the fault took from it.
 func (c *Checker) exemptFault(node *nodeState, kind scenario.FaultKind) {
 	c.totals.FaultCount++
 	switch kind {
 	case scenario.FaultDestroy, scenario.FaultWipe, scenario.FaultRollback:
 		clear(node.sources)
+		node.hasLostStore = true
 		node.pieceCounts, node.wasRolledBack = nil, node.wasRolledBack || kind == scenario.FaultRollback
 		c.setStatus(node, Status{})
 	case scenario.FaultCorrupt:

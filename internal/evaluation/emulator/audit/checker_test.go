@@ -26,6 +26,7 @@ func TestChecker(t *testing.T) {
 	}
 	reportCarrier := func(id string) Event { return Event{Node: "station", Carriers: Carriers{id: file.ID}} }
 	delivery := Event{Node: "base", Delivered: &file}
+	replica, finalTree := Event{Node: "member", Replica: &file}, Event{Node: "member", FinalTree: true}
 	sameID := File{Path: "station/b", ID: file.ID}
 
 	for name, test := range map[string]struct {
@@ -40,6 +41,10 @@ func TestChecker(t *testing.T) {
 		"wrong mtime":          {[]Event{deliverModified(func(f *File) { f.ModTimeNanos = 6 })}, "mtime 6"},
 		"unknown path":         {[]Event{deliverModified(func(f *File) { f.Path = "x" })}, "never offered"},
 		"second delivery":      {[]Event{delivery, delivery}, "delivered again"},
+		"replica":              {[]Event{delivery, replica, finalTree}, ""},
+		"second replica":       {[]Event{delivery, replica, replica}, "delivered again"},
+		"wrong replica":        {[]Event{delivery, {Node: "member", Replica: deliverModified(func(f *File) { f.SHA256 = "bb" }).Delivered}}, "SHA-256 bb"},
+		"missing replica":      {[]Event{injectFault("member", scenario.FaultCrash), delivery, finalTree}, "0 of the 1"},
 		"ack before delivery":  {[]Event{reportStatus("relay", Status{DeliveredFiles: 1})}, "are acked"},
 		"quota exceeded":       {[]Event{reportStatus("relay", Status{UsedBytes: 101})}, "quota of 100"},
 		"source lost in crash": {[]Event{injectFault("station", scenario.FaultCrash), reportStatus("station", Status{})}, "retention"},
@@ -59,6 +64,7 @@ func TestChecker(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			checker := NewChecker([]scenario.Node{
 				{Name: "base", Role: scenario.RoleBase, DiskBytes: 100},
+				{Name: "member", Role: scenario.RoleBase, DiskBytes: 100},
 				{Name: "station", Role: scenario.RoleStation, DiskBytes: 100},
 				{Name: "relay", Role: scenario.RoleRelay, DiskBytes: 100},
 			})

@@ -4,7 +4,7 @@ package audit
 
 import "courier/internal/evaluation/scenario"
 
-// Event is one observation at one node. Exactly one of its pointer fields is set.
+// Event is one observation at one node. Exactly one of the fields after Node is set.
 type Event struct {
 	TimeSeconds float64 `json:"time_s"`
 	Node        string  `json:"node"`
@@ -13,6 +13,7 @@ type Event struct {
 	Accepted  *File      `json:"accepted,omitempty"`  // as the station reported it
 	Refused   *Refusal   `json:"refused,omitempty"`   // the file will be offered again
 	Delivered *File      `json:"delivered,omitempty"` // as the emulator read it in the output tree
+	Replica   *File      `json:"replica,omitempty"`   // a further Delivered event of the same file, in a base group
 	Readable  *Prefix    `json:"readable,omitempty"`  // as the emulator read it in the growing tree
 	Acked     *Ack       `json:"acked,omitempty"`     // only with a speed, and only for a sample of the files
 	Failure   *Failure   `json:"failure,omitempty"`   // only with a speed; otherwise a failure ends the run
@@ -23,6 +24,8 @@ type Event struct {
 	Inventory *Inventory `json:"inventory,omitempty"`
 	Carriers  Carriers   `json:"carriers,omitempty"`
 	Disk      *Disk      `json:"disk,omitempty"` // follows the node's last Status
+	// FinalTree says that a member of a base group has recorded all of its deliveries.
+	FinalTree bool `json:"final_tree,omitempty"`
 }
 
 // GetOutputPath returns the path of a file of s in the base's output tree.
@@ -81,6 +84,8 @@ type Contact struct {
 // Fault is an injected fault.
 type Fault struct {
 	Kind scenario.FaultKind `json:"kind"`
+	// HitsLeader reports that the node was the leader of its base group.
+	HitsLeader bool `json:"hits_leader,omitempty"`
 }
 
 // Status is what a node reported about itself.

@@ -31,6 +31,7 @@ type columns struct {
 	FileDeltas        []int         `json:"files,omitempty"`   // of all rows except kindOther
 	Digests           []uint32      `json:"digests,omitempty"` // of kindOffered and kindDelivered
 	IDs               []string      `json:"ids,omitempty"`     // of kindAccepted
+	Members           []string      `json:"members,omitempty"` // of kindDelivered, in a base group
 	Others            []audit.Event `json:"others,omitempty"`
 
 	lastMilliseconds int64
@@ -54,10 +55,11 @@ type encoder struct {
 	scenario    *scenario.Scenario
 	fileIndexes map[string]int
 	offered     map[int]*audit.File // by file index, until the acceptance
+	hasGroup    bool
 }
 
 func newEncoder(s *scenario.Scenario, fileIndexes map[string]int) *encoder {
-	return &encoder{s, fileIndexes, map[int]*audit.File{}}
+	return &encoder{s, fileIndexes, map[int]*audit.File{}, s.CountNodes(scenario.RoleBase) > 1}
 }
 
 // findFile returns the index of file, if it has the path and the size of one in the scenario.
@@ -85,6 +87,9 @@ func (e *encoder) addEvent(c *columns, event audit.Event) {
 	} else if index, isFound := e.findFile(event.Delivered); isFound {
 		addFileRow(kindDelivered, index)
 		c.Digests = append(c.Digests, computeDigest(event.Delivered))
+		if e.hasGroup {
+			c.Members = append(c.Members, event.Node)
+		}
 	} else {
 		if event.Delivered != nil {
 			event.Delivered = abbreviateFile(event.Delivered)
@@ -155,6 +160,9 @@ func (d *decoder) decodeFileRow(c *columns, kind int, isValid *bool) (event audi
 		event.Offered, d.offered[index] = file, file
 	} else {
 		event.Node, event.Delivered = d.baseName, file
+		if len(c.Members) > 0 {
+			event.Node = takeFirst(&c.Members, isValid)
+		}
 	}
 	return event
 }

@@ -67,7 +67,7 @@ func PlaceNodes(s *scenario.Scenario, machines []Machine) ([]Slot, error) {
 		slots[nodeIndex].MachineIndex = chosen
 		loads[chosen] += work[nodeIndex]
 	}
-	return slots, assignPorts(slots, machines)
+	return slots, assignPorts(s, slots, machines)
 }
 
 // sortIndexes returns the indexes below count by descending key.
@@ -100,25 +100,39 @@ func estimateWork(s *scenario.Scenario) []int64 {
 		work[index] = unit/int64(len(work)) + scaleShare(fileCounts[index], int64(len(s.Files))) +
 			scaleShare(byteCounts[index], offeredBytes) + scaleShare(contactCounts[index], int64(len(s.Contacts)))
 	}
-	work[s.BaseIndex()] = max(work[s.BaseIndex()]+2*unit, slices.Max(work)+1)
+	baseWork := max(work[s.BaseIndex()]+2*unit, slices.Max(work)+1)
+	for index, node := range s.Nodes {
+		if node.Role == scenario.RoleBase {
+			work[index] = baseWork
+		}
+	}
 	return work
 }
 
-func assignPorts(slots []Slot, machines []Machine) error {
-	nodeCounts, owners := make([]int, len(machines)), map[string]int{}
-	for index := range slots {
-		slot := &slots[index]
-		machine := machines[slot.MachineIndex]
-		slot.Port = machine.FirstPort + nodeCounts[slot.MachineIndex]
-		nodeCounts[slot.MachineIndex]++
+// assignPorts leaves the port after that of a base group's member to its group.
+func assignPorts(s *scenario.Scenario, slots []Slot, machines []Machine) error {
+	portCounts, owners, hasGroup := make([]int, len(machines)), map[string]int{}, s.CountNodes(scenario.RoleBase) > 1
+	takePort := func(machineIndex int) (int, error) {
+		slot := Slot{machineIndex, machines[machineIndex].FirstPort + portCounts[machineIndex]}
+		portCounts[machineIndex]++
 		address := slot.GetAddress(machines)
 		if slot.Port > math.MaxUint16 {
-			return fmt.Errorf("machine %d needs the address %s, expected a port up to %d", slot.MachineIndex, address, math.MaxUint16)
+			return 0, fmt.Errorf("machine %d needs the address %s, expected a port up to %d", machineIndex, address, math.MaxUint16)
 		}
 		if owner, isTaken := owners[address]; isTaken {
-			return fmt.Errorf("machines %d and %d both need the address %s, expected first ports that are further apart", owner, slot.MachineIndex, address)
+			return 0, fmt.Errorf("machines %d and %d both need the address %s, expected first ports that are further apart", owner, machineIndex, address)
 		}
-		owners[address] = slot.MachineIndex
+		owners[address] = machineIndex
+		return slot.Port, nil
+	}
+	for index := range slots {
+		var err error
+		if slots[index].Port, err = takePort(slots[index].MachineIndex); err == nil && hasGroup && s.Nodes[index].Role == scenario.RoleBase {
+			_, err = takePort(slots[index].MachineIndex)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
