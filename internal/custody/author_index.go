@@ -2,6 +2,7 @@ package custody
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"courier/internal/fleet"
@@ -18,6 +19,17 @@ type authorIndex struct {
 	unassigned []*author
 	// enrolled has the nodes that have a certificate but no hint, unless they are known to be stations.
 	enrolled []fleet.NodeID
+	// maxClaimBytes is the largest claim so far, and unlimited after a split.
+	maxClaimBytes int64
+}
+
+func (x *authorIndex) noteClaims(claims *Claims) {
+	for _, claim := range claims.Files {
+		x.maxClaimBytes = max(x.maxClaimBytes, claim.SizeBytes)
+	}
+	if claims.Split.State != SplitNone {
+		x.maxClaimBytes = math.MaxInt64
+	}
 }
 
 func compareAuthors(a, b *author) int { return cmp.Compare(a.id, b.id) }

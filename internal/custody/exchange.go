@@ -13,6 +13,7 @@ import (
 
 // exchange is the part of a [Summary] that questions and answers build.
 type exchange struct {
+	ledger        *Ledger
 	direction     // from this node to the peer
 	senderRole    fleet.Role
 	receiverEpoch fleet.Epoch
@@ -76,7 +77,7 @@ func (l *Ledger) BeginExchange(role fleet.Role, peer fleet.NodeID, peerRole flee
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("decode hello: %w", err)
 	}
-	s.exchange = &exchange{direction: direction{l.self.id, peer, peerRole}, senderRole: role, receiverEpoch: incarnation.Epoch}
+	s.exchange = &exchange{ledger: l, direction: direction{l.self.id, peer, peerRole}, senderRole: role, receiverEpoch: incarnation.Epoch}
 	// A gateway serves so many stations that it would hear of most of the fleet. Its own callers bring what they need of each other.
 	s.exchange.omitsThirdRelays = role == fleet.RoleBase && peerKind == fleet.KindGateway
 	l.collectForgotten(s)

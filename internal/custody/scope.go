@@ -100,7 +100,8 @@ func (x *exchange) planSection(station fleet.NodeID, kind sectionKind) {
 // planNeighbors adds the reports of the stations that share the relay a with one of the peer's. Their claims compete for
 // its disk, and the stations end a deadlock together. A relay of many stations would make the whole fleet neighbors.
 func (x *exchange) planNeighbors(a *author) {
-	if x.omitsThirdRelays || !a.hasRole(fleet.RoleRelay) || len(a.profile.Stations) > MaxSmallFleetCount || x.neighborSources[a] == a.profile {
+	if x.omitsThirdRelays || !a.hasRole(fleet.RoleRelay) || len(a.profile.Stations) > MaxSmallFleetCount ||
+		!x.ledger.mayBeContested(a.profile) || x.neighborSources[a] == a.profile {
 		return
 	}
 	if slices.ContainsFunc(a.profile.Stations, func(station fleet.NodeID) bool { return x.servedStations[station] }) {
@@ -109,6 +110,13 @@ func (x *exchange) planNeighbors(a *author) {
 			x.planSection(station, sectionStationReports)
 		}
 	}
+}
+
+// mayBeContested reports whether the stations of a relay need each other's reports. Among many stations they would be most of
+// the gossip, so there they do only if the relay is half full, or a file has been split or has claimed an eighth of it.
+func (l *Ledger) mayBeContested(relay *Profile) bool {
+	const maxStationCount = 4 * MaxSmallFleetCount
+	return len(l.index.byStation) <= maxStationCount || relay.Usage.UsedBytes >= relay.Usage.QuotaBytes/2 || l.index.maxClaimBytes > relay.Usage.QuotaBytes/8
 }
 
 // listServedStations returns the stations that peer serves, or is about to: a relay serves each station that it
@@ -237,8 +245,9 @@ func (l *Ledger) isFeedInScope(a *author, station fleet.NodeID, peer *Summary) b
 
 // admitRelay reports whether the peer gets the certificate and the reports of relay, whose author a may be nil.
 func (x *exchange) admitRelay(relay fleet.NodeID, a *author) bool {
+	required := x.getRequiredSection(a)
 	for station := range a.iterateStations {
-		if x.compared[station]&x.getRequiredSection(a) != 0 {
+		if x.compared[station]&required != 0 {
 			return true
 		}
 	}
@@ -266,6 +275,8 @@ func (l *Ledger) indexCertificate(node fleet.NodeID) {
 // indexScope is called after added has replaced removed among the hints of a. Either may be nil.
 func (l *Ledger) indexScope(a *author, key hintKey, removed, added *Record) {
 	switch station := key.subject.Station; {
+	case key.kind == KindClaims && added != nil:
+		l.index.noteClaims(added.Body.(*Claims))
 	case key.kind == KindProfile && a == l.self:
 		if removed == nil || added == nil || !slices.Equal(removed.Body.(*Profile).Stations, added.Body.(*Profile).Stations) {
 			l.scopeRevision++

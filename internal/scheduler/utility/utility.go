@@ -22,7 +22,7 @@ const (
 	secondsPerHour = 3600
 	hoursPerDay    = 24
 	// maxIdleModelNodes is the size up to which a model, which takes about 20 kB for each node, is kept between contacts.
-	maxIdleModelNodes = 128
+	maxIdleModelNodes = 80
 	// stationHopCount is above the hop count of every relay.
 	stationHopCount = forecast.NoRoute + 1
 )
