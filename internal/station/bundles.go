@@ -38,7 +38,7 @@ func (s *Service) updateBundling(ctx context.Context) (contact bundling.Contact)
 				conditions.Policy = conditions.LimitToRelay(profile.Usage.QuotaBytes)
 			}
 		}
-		conditions.Policy = conditions.LimitToContacts(state.Scheduler.Visits()).FitToBacklog(state.Scheduler.FileBytes())
+		conditions.Policy = conditions.LimitToContacts(state.Scheduler.Visits()).FitToBacklog(state.Scheduler.FileBytes(), state.Scheduler.FileCount())
 		health := state.Ledger.GetHealth(state.Scheduler.BaseID())
 		conditions.IsBaseIncapable = health != nil && !health.SupportsBundles()
 		conditions.HasUrgentLink, isConnected = state.Scheduler.HasUrgentLink(), state.Scheduler.HasContacts()

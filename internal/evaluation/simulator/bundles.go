@@ -41,7 +41,7 @@ func (n *node) updateBundlingPolicy() {
 }
 
 func (n *node) fitBundlingPolicy() bundling.Policy {
-	return n.bundlingPolicy.FitToBacklog(n.scheduler.FileBytes())
+	return n.bundlingPolicy.FitToBacklog(n.scheduler.FileBytes(), n.scheduler.FileCount())
 }
 
 // isMember reports whether an accepted file waits for a bundle. A link that carries urgent files may afford only one of them.

@@ -18,6 +18,8 @@ const (
 	relayShareDivisor = 8
 	// backlogShareDivisor keeps the wait for the rest of a bundle short beside the wait in the backlog.
 	backlogShareDivisor = 64
+	// payloadsPerInterval keeps a lasting contact without acks from closing a bundle every second for weeks.
+	payloadsPerInterval = 256
 	// MinRelayBytes is the capacity below which a relay has no influence on bundles, because it carries next to nothing.
 	MinRelayBytes = 64 << 10
 	// recentVisitCount contacts show whether the station's contacts are short.
@@ -82,9 +84,10 @@ func (p Policy) LimitToContacts(visits []custody.Visit) Policy {
 	return p
 }
 
-// FitToBacklog returns p for a station that offers payloads of offeredBytes. No member arrives before its whole bundle, so
+// FitToBacklog returns p for a station that offers offeredCount payloads of offeredBytes in all. No member arrives before its whole bundle, so
 // a bundle is a small part of those. The number of bundles then grows with the logarithm of the backlog.
-func (p Policy) FitToBacklog(offeredBytes int64) Policy {
+func (p Policy) FitToBacklog(offeredBytes int64, offeredCount int) Policy {
+	p.MinInterval *= time.Duration(1 + offeredCount/payloadsPerInterval)
 	p.FullBytes = max(p.FullBytes, offeredBytes/backlogShareDivisor)
 	p.MaxMemberBytes = min(p.MaxMemberBytes, p.FullBytes/2)
 	return p

@@ -77,7 +77,7 @@ func TestShortContactsLimitBundles(t *testing.T) {
 
 func TestBundlesGrowWithTheBacklog(t *testing.T) {
 	for offeredBytes, expectedBytes := range map[int64]int64{0: 1 << 20, 64 << 20: 1 << 20, 640 << 20: 10 << 20, 1 << 40: 64 << 20} {
-		policy := NewPolicy().FitToBacklog(offeredBytes)
+		policy := NewPolicy().FitToBacklog(offeredBytes, 1)
 		if !policy.HasRoom(Queue{1, expectedBytes - 1}, 1) || policy.HasRoom(Queue{1, expectedBytes}, 1) || !policy.IsDue(Class{}, Queue{1, expectedBytes}, Contact{}, 0) {
 			t.Errorf("FitToBacklog(%d) = %+v, expected bundles that are full at %d bytes", offeredBytes, policy, expectedBytes)
 		}

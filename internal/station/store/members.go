@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 	"unique"
 
 	"courier/internal/custody"
@@ -25,6 +26,13 @@ const (
 	tableFileName = "versions.db"
 	// maxOptionalSources is the number of sources beyond which no batch is unbundled only to save time or space.
 	maxOptionalSources = 1 << 15
+	// defaultMaxSourceCount is the number of pending files with a source at which members and resends that need one wait for acks.
+	defaultMaxSourceCount = 1 << 16
+	// minMergingBatchCount is the number of batches from which their memory and disk space justify writing members twice.
+	minMergingBatchCount = 4096
+	mergedMemberCount    = 128
+	// maxMergeTime limits how long merges delay the bundles that are due.
+	maxMergeTime = 100 * time.Millisecond
 )
 
 // Bundling is what decides whether files become members.
@@ -34,6 +42,8 @@ type Bundling struct {
 	IsBaseIncapable bool
 	// IsOnTrial reports that the node may yet return to its previous binary, which may know no bundles.
 	IsOnTrial bool
+	// MaxSourceCount, unless it is 0, replaces defaultMaxSourceCount.
+	MaxSourceCount int
 	// HasUrgentLink makes urgent and expedited files travel alone, up to maxOptionalSources. A link takes a bundle only as a
 	// whole, so one would have them share the budget with files that are too large or not eligible.
 	HasUrgentLink bool
@@ -42,6 +52,13 @@ type Bundling struct {
 	Rejected map[manifest.FileID]custody.IDSet
 	// MayLackRevocation reports that Rejected may be incomplete, so that no bundle may close.
 	MayLackRevocation bool
+}
+
+func (b *Bundling) getMaxSourceCount() int {
+	if b == nil || b.MaxSourceCount == 0 {
+		return defaultMaxSourceCount
+	}
+	return b.MaxSourceCount
 }
 
 func (b *Bundling) isOversize(bundle backlog.Bundle) bool {
@@ -97,12 +114,13 @@ func (s *Station) isMember(a *acceptance) bool {
 func (s *Station) admitsMember(priority manifest.Priority, sizeBytes int64) bool {
 	conditions := s.members.bundling.Load()
 	// A binary that has left members behind knows them, so a return to it is safe.
-	if conditions == nil || conditions.IsBaseIncapable || conditions.IsOnTrial && s.backlog.IsEmpty() {
+	if conditions == nil || (conditions.IsBaseIncapable || conditions.IsOnTrial) && s.backlog.IsEmpty() {
 		return false
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if conditions.HasUrgentLink && priority == manifest.PriorityUrgent && s.sources.Len() < maxOptionalSources {
+	if isUrgent := priority == manifest.PriorityUrgent; isUrgent && conditions.HasUrgentLink && s.sources.Len() < maxOptionalSources ||
+		conditions.IsBaseIncapable && (isUrgent || s.sources.Len() < conditions.getMaxSourceCount()) {
 		return false
 	}
 	return conditions.IsMember(sizeBytes, s.totals.fileCount)
@@ -152,6 +170,7 @@ func (s *Station) commitMembers(payloads []payload) error {
 
 // addMemberTotals requires s.mutex.
 func (s *Station) addMemberTotals(change backlog.Totals) {
+	s.members.totals.Pending.FileCount += change.Pending.FileCount
 	s.members.totals.KeptBytes += change.KeptBytes
 	s.members.totals.KeptBatchCount += change.KeptBatchCount
 	s.totals.fileCount += change.Pending.FileCount
@@ -263,6 +282,16 @@ func (s *Station) countOptionalRoom() int {
 	return maxOptionalSources - s.sources.Len()
 }
 
+// countSourceRoom is countOptionalRoom for files that cannot travel otherwise. It is 0, or enough for any batch.
+func (s *Station) countSourceRoom() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if room := s.members.bundling.Load().getMaxSourceCount() - s.totals.fileCount + s.members.totals.Pending.FileCount; room > 0 {
+		return max(room, directory.MaxEntryCount)
+	}
+	return 0
+}
+
 // unbundleFile gives id a source if it is a member.
 func (s *Station) unbundleFile(id manifest.FileID) error {
 	return s.backlog.Unbundle(custody.NewIDSet(id), math.MaxInt)
@@ -321,13 +350,16 @@ func (s *Station) CloseBundles(ctx context.Context, contact bundling.Contact) er
 	case conditions == nil || conditions.MayLackRevocation:
 		return nil
 	case conditions.IsBaseIncapable:
-		return s.backlog.Unbundle(s.backlog.GetPendingIDs().Subtract(s.backlog.GetHeldIDs()), math.MaxInt)
+		s.backlog.RetireBundles(func(backlog.Bundle) bool { return true })
+		return s.backlog.Unbundle(s.backlog.GetWaitingIDs(), s.countSourceRoom())
 	}
 	var err error
 	if hadUrgentLink := s.members.hadUrgentLink.Swap(conditions.HasUrgentLink); conditions.HasUrgentLink && !hadUrgentLink {
 		err = s.backlog.UnbundleUrgent(s.countOptionalRoom())
 	}
 	s.backlog.RetireBundles(conditions.isOversize)
+	for deadline := time.Now().Add(maxMergeTime); !contact.IsStarting && time.Now().Before(deadline) && s.backlog.MergeBatches(minMergingBatchCount, mergedMemberCount); {
+	}
 	err = errors.Join(err, s.backlog.CloseBundles(ctx, conditions.Policy, contact))
 	if err != nil && (contact.IsOpen || contact.IsStarting) {
 		err = errors.Join(err, s.backlog.Unbundle(s.backlog.GetWaitingIDs(), s.countOptionalRoom()))
@@ -339,7 +371,7 @@ func (s *Station) CloseBundles(ctx context.Context, contact bundling.Contact) er
 // those of the ignored priorities.
 func (s *Station) HasWaitingMembers(ignored ...manifest.Priority) bool {
 	conditions := s.members.bundling.Load()
-	return conditions != nil && s.backlog.HasClosable(conditions.Policy, ignored...)
+	return conditions != nil && (!conditions.IsBaseIncapable || s.countSourceRoom() > 0) && s.backlog.HasClosable(conditions.Policy, ignored...)
 }
 
 // GetWaitingIDs is [backlog.Backlog.GetWaitingIDs].

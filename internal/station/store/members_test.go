@@ -659,7 +659,7 @@ func TestRandomHistoriesKeepEveryMember(t *testing.T) {
 				return ids
 			}
 			for step := range 40 {
-				switch bundles := f.ListBundles(); random.IntN(9) {
+				switch bundles := f.ListBundles(); random.IntN(10) {
 				case 0, 1:
 					pending = append(pending, f.acceptMembers(fmt.Sprint(step), 1+random.IntN(7), random.IntN(3000))...)
 				case 2:
@@ -682,6 +682,8 @@ func TestRandomHistoriesKeepEveryMember(t *testing.T) {
 					f.expireIDs(f.ListExpirableBundles(newBundleNews(random.IntN(2) == 0, random.IntN(2) == 0))...)
 				case 7:
 					f.restartStation()
+				case 9:
+					f.backlog.MergeBatches(1, 2+random.IntN(8))
 				case 8:
 					crashed := f.memory.Crash(random)
 					requireNoError(t, f.Close())

@@ -44,6 +44,9 @@ func (f *File) GetSourcePath() string {
 // version and the file is not unarchived.
 // precedesRestore is [Request.PrecedesRestore].
 func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance uint8, precedesRestore func(manifest.FileID) bool) (*File, error) {
+	if s.hasManyResends() {
+		return nil, piece.ErrQuotaExceeded
+	}
 	file, err := s.GetFile(id)
 	switch {
 	case err != nil:
@@ -96,6 +99,13 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 		return nil, err
 	}
 	return new(src.describeFile()), nil
+}
+
+// hasManyResends reports whether the pending resends take all the memory that they may.
+func (s *Station) hasManyResends() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.totals.resendCount >= s.members.bundling.Load().getMaxSourceCount()
 }
 
 func (s *Station) hasQuotaForResend(file *File, plan *resendPlan) bool {

@@ -11,11 +11,12 @@ import (
 
 	"courier/internal/format/manifest"
 	"courier/internal/station/spool"
+	"courier/internal/station/store/backlog"
 	"courier/internal/station/store/directory"
 )
 
 const (
-	spoolSuffix = ".spool"
+	spoolSuffix = backlog.SpoolSuffix
 	// maxCachedManifests is the backlog from which new manifests are read from the spool for each
 	// offer. They would otherwise double its memory. See journal/daemon-memory.md.
 	maxCachedManifests = 1 << 15

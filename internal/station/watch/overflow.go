@@ -23,8 +23,9 @@ import (
 //   - Beyond maxVerifiedCount, verifications move to the index. A file in the index needs no lookup while its version is quiet.
 //   - Beyond maxWaitingCount, a new file is deferred: it is only counted. Once it has settled, a scan offers it at once,
 //     and waits for the workers instead of queueing more.
+//   - Beyond maxWaitingCount refused files of a priority, a further one is deferred too, although it has settled.
 //
-// A file that is refused or failed stays tracked in any case.
+// A file that has failed stays tracked in any case.
 
 // limits are constant outside tests.
 type limits struct {
@@ -62,9 +63,11 @@ func getLastChange(stamp vfs.Stamp) time.Time {
 
 // deferredTotal sums the deferred files of one scan.
 type deferredTotal struct {
-	fileCount     int
-	sizeBytes     int64
-	oldestModTime time.Time
+	fileCount int
+	// unofferedCount of them wait behind refusals.
+	unofferedCount int
+	sizeBytes      int64
+	oldestModTime  time.Time
 	// hasDueFiles reports files that the scan had no time for.
 	hasDueFiles bool
 }
@@ -74,6 +77,8 @@ type overflowState struct {
 	limits
 	watermarks map[directoryKey]watermark
 	deferred   deferredTotal
+	// unoffered has the settled files that the last scan of each directory has deferred because others were refused.
+	unoffered map[directoryKey]*unofferedFiles
 	// deferredPredateState is [trackedFile.predatesState] for the deferred files.
 	deferredPredateState bool
 	// walkTime is the duration of the last scan without lastWorkTime, its waits for the workers.
@@ -87,6 +92,9 @@ type overflowScan struct {
 	isSpilling bool // verifications move to the index
 	// waitingCount estimates the tracked files that wait for their first attempt.
 	waitingCount int
+	// refusedCounts has the tracked files that are refused, by priority.
+	refusedCounts [manifest.PriorityBulk + 1]int
+	nextUnoffered map[directoryKey]*unofferedFiles
 	// members and settled are the results of [Station.ListQuietIDs].
 	members, settled   custody.IDSet
 	open               []*listing // the listings that may have candidates
@@ -125,7 +133,9 @@ func (s *scan) startOverflow() {
 			s.waitingCount++
 		}
 	}
+	s.countRefusals()
 	s.mutex.Unlock()
+	s.nextUnoffered = map[directoryKey]*unofferedFiles{}
 	s.nextWatermarks = map[directoryKey]watermark{}
 	s.overflow.comparisonScanCount = max(s.overflow.comparisonScanCount, minComparisonScanCount)
 	if len(s.index.directories) > 0 {
@@ -145,6 +155,9 @@ func (s *scan) openListing(d directory) *listing {
 }
 
 func (s *scan) endListing(l *listing) {
+	if u := s.overflow.unoffered[l.key]; u != nil {
+		u.isListed = l.isComplete
+	}
 	if l.isEnded = true; !l.newestDeferred.IsZero() {
 		if l.watermark.newest.IsZero() {
 			l.watermark.newest, l.watermark.seenAt = l.newestDeferred, s.getTime()
@@ -195,8 +208,15 @@ func (s *scan) scanRegularFile(relativePath string, info fs.FileInfo, parent dir
 
 	isOverflow := isIndexed
 	hasSettled := !l.watermark.settled.IsZero() && !getLastChange(stamp).After(l.watermark.settled)
-	if isNew && (hasSettled || !s.hasRoomFor(relativePath)) { // A settled file that took free room would wait once more.
-		if !hasSettled || !s.hasWorkTime() {
+	if isNew {
+		s.overflow.unoffered[l.key].markSeen(stamp)
+	}
+	isBlocked := isNew && s.isBehindRefusals(relativePath)
+	if isNew && (hasSettled || isBlocked || !s.hasRoomFor(relativePath)) { // A settled file that took free room would wait once more.
+		if hasSettled && isBlocked {
+			s.addUnoffered(l.key, parent.relativePath, stamp)
+		}
+		if !hasSettled || isBlocked || !s.hasWorkTime() {
 			s.deferFile(l, stamp)
 			return nil
 		}
@@ -316,6 +336,7 @@ func (s *scan) runDueFiles() {
 			delete(s.files, tracked.relativePath)
 		}
 	}
+	s.countRefusals()
 	s.mutex.Unlock()
 	s.saveListings()
 	s.syncState()
@@ -369,6 +390,7 @@ func (s *scan) saveListing(l *listing) {
 func (s *scan) finishOverflow(duration time.Duration) {
 	s.saveListings()
 	s.forgetUnseenDirectories()
+	s.reportUnoffered()
 	s.overflow.watermarks, s.overflow.walkTime, s.overflow.lastWorkTime = s.nextWatermarks, duration-s.workTime, s.workTime
 	// A power of two rarely changes, so that each file gets its turn.
 	s.overflow.comparisonScanCount = 1 << bits.Len(uint(float64(s.indexedMemoryBytes)/memoryBytesPerSecond/s.getScanInterval().Seconds()))
@@ -387,7 +409,7 @@ func (w *Watcher) choosePause(ordinaryPause time.Duration) time.Duration {
 	switch deferred := w.overflow.deferred; {
 	case deferred.hasDueFiles:
 		return minScanInterval
-	case deferred.fileCount > 0:
+	case deferred.fileCount > deferred.unofferedCount:
 		return w.getScanInterval()
 	}
 	return ordinaryPause

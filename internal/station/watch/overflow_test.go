@@ -124,6 +124,9 @@ func TestEveryRefusedFileOfALargeTreeIsTracked(t *testing.T) {
 	if summary := f.GetSummary(); summary.FileCounts[fleet.FileRefused] != largeTreeFileCount-1 || summary.MissedCount != 1 {
 		t.Errorf("summary = %+v, expected one missed file and the others refused", summary)
 	}
+	if len(f.files) > 3*testLimits.maxWaitingCount {
+		t.Errorf("memory has %d tracked files, expected at most %d", len(f.files), 3*testLimits.maxWaitingCount)
+	}
 	f.acceptErr = nil
 	f.advanceMinutes(2)
 	f.requireAcceptedCount(largeTreeFileCount - 1)

@@ -123,7 +123,7 @@ func (w *Watcher) getScanError() error {
 // Summary describes a watched directory.
 type Summary struct {
 	Directory, Prefix string
-	// FileCounts counts the results of [Watcher.ListFiles], and the deferred files as changing.
+	// FileCounts counts the results of [Watcher.ListFiles], and the deferred files as changing or refused.
 	FileCounts map[fleet.FileState]int
 	// UnacceptedCount files have UnacceptedBytes that exist only in the directory.
 	UnacceptedCount int
@@ -156,8 +156,11 @@ func (w *Watcher) GetSummary() Summary {
 	counted, deferred := w.countFiles(), w.overflow.deferred
 	summary.FileCounts, summary.OldestRefused = maps.Clone(counted.byState), counted.oldestRefused
 	summary.UnacceptedCount, summary.UnacceptedBytes = counted.unacceptedCount+deferred.fileCount, counted.unacceptedBytes+deferred.sizeBytes
-	if deferred.fileCount > 0 {
-		summary.FileCounts[fleet.FileChanging] += deferred.fileCount
+	if deferred.unofferedCount > 0 {
+		summary.FileCounts[fleet.FileRefused] += deferred.unofferedCount
+	}
+	if deferred.fileCount > deferred.unofferedCount {
+		summary.FileCounts[fleet.FileChanging] += deferred.fileCount - deferred.unofferedCount
 	}
 	return summary
 }

@@ -29,6 +29,9 @@ import (
 	"courier/internal/storage/vfs"
 )
 
+// SpoolSuffix ends the name of a spool file.
+const SpoolSuffix = ".spool"
+
 // Totals sums members, or a change of them.
 type Totals struct {
 	// Pending has the sizes of the payloads.
@@ -83,9 +86,19 @@ type batch struct {
 	pending history.Total
 	// carriers has the offered bundles with members of the batch. They need its spool file.
 	carriers []*closedBundle
+	// mergedInto is set when the batch leaves by a merge. It is guarded by Backlog.tableMutex.
+	mergedInto *batch
 }
 
 func (b *batch) getIDs() custody.IDSet { return custody.NewIDRange(b.First, b.Count) }
+
+func collectIDs(batches []*batch) custody.IDSet {
+	var ids custody.IDSetBuilder
+	for _, current := range batches {
+		ids.AddRange(current.First, current.Count)
+	}
+	return ids.Build()
+}
 
 func (b *batch) getTotals() Totals {
 	if b.pending.FileCount == 0 {
@@ -115,8 +128,9 @@ type Backlog struct {
 	// removed has the batches that have left the backlog and still have rows.
 	removed []*batch
 	// syncedNumber is that of the newest batch at the last sync of the table.
-	syncedNumber int64
-	scrub        scrubProgress
+	syncedNumber  int64
+	scrub         scrubProgress
+	mergeFailedAt time.Time
 
 	tableMutex sync.RWMutex    // held for writing while the table is replaced
 	table      *versions.Table // nil until it is needed
@@ -232,13 +246,11 @@ func (b *Backlog) removeBatches(batches []*batch) {
 	if len(batches) == 0 {
 		return
 	}
-	var builder custody.IDSetBuilder
 	isRemoved := make(map[*batch]bool, len(batches))
 	for _, removed := range batches {
-		builder.AddRange(removed.First, removed.Count)
 		isRemoved[removed] = true
 	}
-	ids := builder.Build()
+	ids := collectIDs(batches)
 	b.removed = append(b.removed, batches...)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

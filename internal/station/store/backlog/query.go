@@ -69,9 +69,7 @@ func (b *Backlog) ListMembers(ids custody.IDSet) (entries []directory.Entry, _ e
 	runs := slices.Collect(b.iterateRuns(ids))
 	b.mutex.Unlock()
 	for _, r := range runs {
-		found, err := b.queryPending(func(table *versions.Table) ([]directory.Entry, error) {
-			return table.ListRange(&r.Batch, r.firstIndex, r.count)
-		})
+		found, err := b.queryPending(r.listRows)
 		if err != nil {
 			return nil, err
 		}
@@ -98,7 +96,8 @@ func (b *Backlog) Scan(ctx context.Context, ids custody.IDSet, filter history.Fi
 		err := ctx.Err()
 		if !hasRows && err == nil {
 			err = b.useTable(func(table *versions.Table) (err error) {
-				entries, err = table.ListMatching(&current.Batch, func(id manifest.FileID, acceptedAt fleet.Time, path string) bool {
+				r := run{current, 0, current.Count}.locateRows()
+				entries, err = table.ListMatching(&r.Batch, r.firstIndex, r.count, func(id manifest.FileID, acceptedAt fleet.Time, path string) bool {
 					hasRows = true
 					return filter.Matches(id, acceptedAt, path) && ids.Contains(id)
 				})

@@ -3,6 +3,7 @@ package backlog
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"courier/internal/custody"
@@ -28,7 +29,9 @@ func (b *Backlog) Scrub(ctx context.Context, budgetBytes int64, interval time.Du
 			break
 		}
 		budgetBytes -= next.PayloadBytes + seekBytes
-		if err := b.scrubBatch(next); isSpoolAtFault(err) {
+		if err := b.scrubBatch(next); err != nil && !slices.Contains(b.listBatches(next.getIDs()), next) {
+			continue // It has left the backlog, or has been merged.
+		} else if isSpoolAtFault(err) {
 			return next.getIDs(), b.Unbundle(next.getIDs(), next.Count)
 		} else if err != nil {
 			return damaged, err

@@ -28,7 +28,7 @@ type Settlement struct {
 func (b *Backlog) Settle(settlement Settlement) (expired custody.IDSet, err error) {
 	ids := b.GetPendingIDs().Intersect(settlement.Settled)
 	for batches := range slices.Chunk(b.listBatches(ids), settleBatchCount) {
-		if err := b.settleBatches(batches, ids, settlement.Delivered); err != nil {
+		if err := b.settleMembers(collectIDs(batches).Intersect(ids), settlement.Delivered); err != nil {
 			return custody.IDSet{}, err
 		}
 		if len(batches) == settleBatchCount { // The history holds its new entries in memory. It reports an error again later.
@@ -59,14 +59,14 @@ func (b *Backlog) Settle(settlement Settlement) (expired custody.IDSet, err erro
 	return expired, err
 }
 
-// settleBatches settles the members of batches that are among ids.
-func (b *Backlog) settleBatches(batches []*batch, ids, delivered custody.IDSet) error {
+// settleMembers lists the batches of ids under the lock, because they may have been merged or unbundled meanwhile.
+func (b *Backlog) settleMembers(ids, delivered custody.IDSet) error {
 	b.changeMutex.Lock()
 	defer b.changeMutex.Unlock()
 	settledAt := fleet.ConvertTime(b.options.Now())
-	for _, current := range batches {
+	for _, current := range b.listBatches(ids) {
 		settled := current.getIDs().Intersect(ids).Intersect(b.GetPendingIDs())
-		if settled.IsEmpty() { // It has been unbundled meanwhile.
+		if settled.IsEmpty() {
 			continue
 		}
 		entries, err := b.listEntries(run{current, 0, current.Count})
@@ -173,11 +173,9 @@ func (b *Backlog) DropCopies(missingBytes int64, until fleet.Time, isRequested f
 		}
 	}
 	selected, err = b.removeSpools(selected)
-	var ids custody.IDSetBuilder
 	for _, dropped := range selected {
-		ids.AddRange(dropped.First, dropped.Count)
 		drop.PayloadBytes += dropped.PayloadBytes
 	}
-	drop.Files, drop.BatchCount = ids.Build(), len(selected)
+	drop.Files, drop.BatchCount = collectIDs(selected), len(selected)
 	return drop, err
 }

@@ -111,10 +111,15 @@ func isSpoolAtFault(err error) bool {
 // listEntries returns the rows of r. A batch that has left the backlog, or is unreadable, may have none.
 func (b *Backlog) listEntries(r run) (entries []directory.Entry, err error) {
 	err = b.useTable(func(table *versions.Table) (err error) {
-		entries, err = table.ListRange(&r.Batch, r.firstIndex, r.count)
+		entries, err = r.listRows(table)
 		return err
 	})
 	return entries, err
+}
+
+func (r run) listRows(table *versions.Table) ([]directory.Entry, error) {
+	r = r.locateRows()
+	return table.ListRange(&r.Batch, r.firstIndex, r.count)
 }
 
 // dropUnreadableBatches gives up the batches whose members nothing can name. It requires b.changeMutex.

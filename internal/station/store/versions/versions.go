@@ -56,8 +56,8 @@ func getRowID(batch *Batch, index int) int64 {
 	return batch.Number*directory.MaxEntryCount + int64(index)
 }
 
-// InsertBatch adds batch, which summarizes entries.
-func (t *Table) InsertBatch(batch *Batch, entries []directory.Entry) error {
+// InsertBatch adds batch, which summarizes entries, in the place of replaced.
+func (t *Table) InsertBatch(batch *Batch, entries []directory.Entry, replaced ...*Batch) error {
 	encoded, ends := make([]byte, 0, directory.TypicalEntryBytes*len(entries)), make([]int, len(entries))
 	for index, entry := range entries { // Encoding needs no lock.
 		entry.Secret.Path = ""
@@ -65,6 +65,9 @@ func (t *Table) InsertBatch(batch *Batch, entries []directory.Entry) error {
 		ends[index] = len(encoded)
 	}
 	return t.db.Transact(func(tx *database.Tx) error {
+		for _, old := range replaced {
+			deleteBatch(tx, old)
+		}
 		tx.Exec("INSERT INTO batches VALUES (?, ?)", batch.Number, appendBatch(nil, batch))
 		start := 0
 		for index, end := range ends {
@@ -79,10 +82,14 @@ func (t *Table) InsertBatch(batch *Batch, entries []directory.Entry) error {
 // DeleteBatch removes batch and its versions.
 func (t *Table) DeleteBatch(batch *Batch) error {
 	return t.db.Transact(func(tx *database.Tx) error {
-		tx.Exec("DELETE FROM batches WHERE number = ?", batch.Number)
-		tx.Exec("DELETE FROM versions WHERE id BETWEEN ? AND ?", getRowID(batch, 0), getRowID(batch, batch.Count-1))
+		deleteBatch(tx, batch)
 		return nil
 	})
+}
+
+func deleteBatch(tx *database.Tx, batch *Batch) {
+	tx.Exec("DELETE FROM batches WHERE number = ?", batch.Number)
+	tx.Exec("DELETE FROM versions WHERE id BETWEEN ? AND ?", getRowID(batch, 0), getRowID(batch, batch.Count-1))
 }
 
 // ListBatches returns all batches in the order of their numbers.
@@ -138,11 +145,11 @@ func (t *Table) ListRange(batch *Batch, firstIndex, count int) (entries []direct
 	return entries, err
 }
 
-// ListMatching returns the versions of batch for which isMatch is true. It decodes no other.
-func (t *Table) ListMatching(batch *Batch, isMatch func(id manifest.FileID, acceptedAt fleet.Time, path string) bool) (entries []directory.Entry, err error) {
+// ListMatching returns those results of [Table.ListRange] for which isMatch is true. It decodes no other.
+func (t *Table) ListMatching(batch *Batch, firstIndex, count int, isMatch func(id manifest.FileID, acceptedAt fleet.Time, path string) bool) (entries []directory.Entry, err error) {
 	err = t.db.Transact(func(tx *database.Tx) (err error) {
 		firstRowID := getRowID(batch, 0)
-		for row := range tx.Query("SELECT id, path, accepted_at, entry FROM versions WHERE id BETWEEN ? AND ? ORDER BY id", firstRowID, getRowID(batch, batch.Count-1)) {
+		for row := range tx.Query("SELECT id, path, accepted_at, entry FROM versions WHERE id BETWEEN ? AND ? ORDER BY id", getRowID(batch, firstIndex), getRowID(batch, firstIndex+count-1)) {
 			if path := row.GetString(1); isMatch(batch.GetID(int(row.GetInt(0)-firstRowID)), fleet.Time(row.GetInt(2)), path) {
 				if entries, err = appendEntry(entries, path, row.GetBytes(3)); err != nil {
 					break
