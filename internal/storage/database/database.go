@@ -10,6 +10,7 @@
 package database
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,8 +34,9 @@ const (
 	defaultCacheBytes = 4 << 20
 	// maxMemoryBytes replaces the library's limit, which is 32 MB on 32-bit platforms. It reserves only addresses.
 	maxMemoryBytes = 256 << 20
-	// checkpointPageCount is 16 MiB of log. A longer log writes a page of a random index fewer times.
-	checkpointPageCount = 4096
+	// The log is as long as the database, from 512 KiB to 16 MiB. A longer log writes a page of a random index fewer times.
+	minCheckpointPageCount = 128
+	maxCheckpointPageCount = 4096
 )
 
 // Options configures a [DB].
@@ -107,9 +109,8 @@ func (db *DB) prepareSchema(options Options) error {
 	if cacheBytes == 0 {
 		cacheBytes = defaultCacheBytes
 	}
-	err := db.conn.Exec(fmt.Sprintf("PRAGMA synchronous = normal; PRAGMA temp_store = memory; PRAGMA wal_autocheckpoint = %d; PRAGMA cache_size = %d",
-		checkpointPageCount, -cacheBytes>>10))
-	if err != nil {
+	err := db.conn.Exec(fmt.Sprintf("PRAGMA synchronous = normal; PRAGMA temp_store = memory; PRAGMA cache_size = %d", -cacheBytes>>10))
+	if err = cmp.Or(err, db.fitLog()); err != nil {
 		return err
 	}
 	return db.runTransaction(func(tx *Tx) error {
@@ -124,6 +125,13 @@ func (db *DB) prepareSchema(options Options) error {
 		}
 		return nil
 	})
+}
+
+// fitLog sets the length at which the log is checkpointed. It requires db.mutex.
+func (db *DB) fitLog() error {
+	tx := &Tx{db: db}
+	pageCount := min(max(tx.QueryInt("PRAGMA page_count"), minCheckpointPageCount), maxCheckpointPageCount)
+	return cmp.Or(tx.err, db.conn.Exec(fmt.Sprint("PRAGMA wal_autocheckpoint = ", pageCount)))
 }
 
 // Transact runs body in a transaction, which may read and write. It commits unless body or one of its statements
@@ -165,6 +173,7 @@ func (db *DB) Sync() error {
 		return db.describeError(err)
 	}
 	db.files.restoreReserve()
+	_ = db.fitLog() // The next transaction reports any damage.
 	return nil
 }
 
