@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 
 	"courier/internal/custody"
 	"courier/internal/format/bundle"
@@ -109,35 +110,24 @@ func (u *unpacking) deliverMembers(members []placedMember) (mismatched []placedM
 	s := u.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !u.waitForOtherCopies(members) {
-		return nil, s.lifetime.Err()
-	}
 	files := make([]*stagedFile, len(members))
-	grouped := make([]groupMember, 0, len(members))
-	for index, member := range members {
-		if u.file.state != stateRemoved && !u.isUndecodable[member.ID] && !s.isMemberSettled(member.ID) {
-			files[index] = u.stageMember(member)
+	var failure error
+	for start := 0; start < len(members) && failure == nil; {
+		if !u.waitForOtherCopies(members[start:]) {
+			return nil, s.lifetime.Err()
 		}
-		if file := files[index]; file != nil && joinsGroup(file) {
-			s.setState(file, stateAssembling)
-			grouped = append(grouped, groupMember{stagedFile: file, offset: member.offset})
-		} else if file != nil {
-			s.queueAssembly(file)
-		}
-	}
-	s.mutex.Unlock()
-	u.startGroups(grouped)
-	s.mutex.Lock()
-	for _, file := range files {
-		for file != nil && s.isDeliveryRunning(file) {
-			if !s.waitForChange(file) {
-				return nil, s.lifetime.Err()
+		count, err := u.stageMembers(members[start:], files[start:])
+		for _, file := range files[start:][:count] {
+			for file != nil && s.isDeliveryRunning(file) {
+				if !s.waitForChange(file) {
+					return nil, s.lifetime.Err()
+				}
 			}
 		}
+		start, failure = start+count, err
 	}
 
 	var waiting []bundle.Member
-	var failure error
 	u.file.expansionBytes = 0
 	for index, member := range members {
 		switch file := files[index]; {
@@ -157,6 +147,42 @@ func (u *unpacking) deliverMembers(members []placedMember) (mismatched []placedM
 		return nil, nil
 	}
 	return mismatched, cmp.Or(failure, errMembersWait)
+}
+
+// stageMembers starts the deliveries of the first count members that need one, and puts them into files. Each takes an
+// inode, and together they leave half of the available ones to their directories. It requires mutex, and releases it meanwhile.
+func (u *unpacking) stageMembers(members []placedMember, files []*stagedFile) (count int, err error) {
+	s := u.store
+	_, availableInodes := s.getAvailableSpace()
+	maxCount := int(min(availableInodes, math.MaxInt32))
+	if maxCount > 0 { // The other assemblies may already have theirs.
+		maxCount = max((maxCount-len(s.filesByState[stateAssembling]))/2, 1)
+	}
+	grouped := make([]groupMember, 0, min(len(members), maxCount))
+	for stagedCount := 0; count < len(members); count++ {
+		member := members[count]
+		if u.file.state == stateRemoved || u.isUndecodable[member.ID] || s.isMemberSettled(member.ID) {
+			continue
+		} else if stagedCount == maxCount {
+			if maxCount == 0 {
+				err = s.newInodeError()
+			}
+			break
+		}
+		if files[count] = u.stageMember(member); files[count] == nil {
+			continue
+		}
+		if stagedCount++; joinsGroup(files[count]) {
+			s.setState(files[count], stateAssembling)
+			grouped = append(grouped, groupMember{stagedFile: files[count], offset: member.offset})
+		} else {
+			s.queueAssembly(files[count])
+		}
+	}
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	u.startGroups(grouped)
+	return count, err
 }
 
 // waitForOtherCopies returns true once no member is being delivered from another manifest. It requires mutex.

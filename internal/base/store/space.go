@@ -64,9 +64,13 @@ func (s *Store) checkInodes(id manifest.FileID) error {
 		return nil
 	}
 	if _, availableInodes := s.getAvailableSpace(); availableInodes <= uint64(unwrittenCount) {
-		return fmt.Errorf("the disk of %s has too few free inodes: %w", s.layout.OutputDirectory, syscall.ENOSPC)
+		return s.newInodeError()
 	}
 	return nil
+}
+
+func (s *Store) newInodeError() error {
+	return fmt.Errorf("the disk of %s has too few free inodes: %w", s.layout.OutputDirectory, syscall.ENOSPC)
 }
 
 // GetUsage implements [piece.Store]. The reported free space includes the spare basis files. It leaves room for
