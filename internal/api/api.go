@@ -71,7 +71,7 @@ type statusRequest struct {
 var (
 	statusEndpoint     = Endpoint[statusRequest, Status]{Name: "status"}
 	contactsEndpoint   = Endpoint[Empty, []Contact]{Name: "contacts"}
-	filesEndpoint      = Endpoint[FileQuery, File]{Name: "files"}
+	filesEndpoint      = Endpoint[FileQuery, File]{Name: "files", isBulk: true}
 	sendEndpoint       = Endpoint[SendRequest, SendEvent]{Name: "send"}
 	waitEndpoint       = Endpoint[Condition, Empty]{Name: "wait"}
 	connectEndpoint    = Endpoint[string, string]{Name: "connect"}

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"time"
@@ -105,7 +104,7 @@ func (c *Client) Wait(ctx context.Context, condition Condition) error {
 	}
 }
 
-func (c *Client) postRequest(ctx context.Context, endpointName string, request any) (io.ReadCloser, error) {
+func (c *Client) postRequest(ctx context.Context, endpointName string, request any) (*http.Response, error) {
 	credentials, err := c.readAccess(c.nodeDirectory)
 	if err != nil {
 		return nil, err
@@ -119,13 +118,14 @@ func (c *Client) postRequest(ctx context.Context, endpointName string, request a
 		return nil, fmt.Errorf("create %s request: %w", endpointName, err)
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+credentials.Token)
+	httpRequest.Header.Set("Accept", gobType)
 	httpRequest.Header.Set(clientHeader, "1")
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {
 		return nil, c.wrapConnectionError(ctx, errors.Unwrap(err)) // Unwrap drops the URL.
 	}
 	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
+		return response, nil
 	}
 	err = fmt.Errorf("the running node does not support the %s request (%s): check its role and version", endpointName, response.Status)
 	return nil, errors.Join(err, response.Body.Close())

@@ -79,6 +79,12 @@ func (f File) ListDates() []string {
 	return slices.Compact(dates)
 }
 
+// CountsOnOtherDay reports whether f counts on the date of instant, and was not accepted on it.
+func (f File) CountsOnOtherDay(instant time.Time) bool {
+	date := FormatDate(instant)
+	return FormatDate(f.AcceptedAt) != date && slices.Contains(f.ListDates(), date)
+}
+
 // FormatDate returns the [Day.Date] of instant.
 func FormatDate(instant time.Time) string {
 	if instant.IsZero() {

@@ -2,12 +2,16 @@ package api
 
 import (
 	"context"
+	"encoding/gob"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
+
+	"courier/internal/daemon/version"
 )
 
 const (
@@ -25,7 +29,13 @@ type Empty struct{}
 // ([Endpoint.Stream], [Endpoint.HandleStream]).
 type Endpoint[Request, Item any] struct {
 	Name string
+	// isBulk lets a client of the same release get the items in gob, which decodes several times faster than JSON.
+	// gob identifies fields by their Go names, and drops a pointer to a zero number.
+	isBulk bool
 }
+
+// gobType is the media type of such a response.
+var gobType = "application/x-gob; release=" + strconv.Quote(version.String())
 
 // frame is one line of a response. The last frame has End set, which
 // distinguishes a complete response from that of a daemon that was killed.
@@ -47,12 +57,17 @@ func (e Endpoint[Request, Item]) Call(ctx context.Context, client *Client, reque
 
 // Stream sends request and calls visit for each item, up to visit's first error.
 func (e Endpoint[Request, Item]) Stream(ctx context.Context, client *Client, request Request, visit func(Item) error) error {
-	body, err := client.postRequest(ctx, e.Name, request)
+	response, err := client.postRequest(ctx, e.Name, request)
 	if err != nil {
 		return err
 	}
+	body := response.Body
 	defer body.Close()
-	for decoder := json.NewDecoder(body); ; {
+	var decoder interface{ Decode(any) error } = json.NewDecoder(body)
+	if response.Header.Get("Content-Type") == gobType {
+		decoder = gob.NewDecoder(body)
+	}
+	for {
 		var next frame[Item]
 		if err := decoder.Decode(&next); err != nil {
 			return client.wrapConnectionError(ctx, fmt.Errorf("read %s response: %w", e.Name, err))
@@ -88,6 +103,10 @@ func (e Endpoint[Request, Item]) HandleStream(server *Server, handler func(ctx c
 		ctx := httpRequest.Context()
 		writer := &frameWriter{response: response}
 		defer writer.close()
+		if e.isBulk && httpRequest.Header.Get("Accept") == gobType {
+			response.Header().Set("Content-Type", gobType)
+			writer.encoder = gob.NewEncoder(response)
+		}
 		request, err := readRequest[Request](response, httpRequest)
 		if err == nil {
 			err = handler(ctx, request, func(item Item) error { return writer.writeFrame(frame[Item]{Item: item}) })
@@ -117,19 +136,25 @@ func readRequest[Request any](response http.ResponseWriter, httpRequest *http.Re
 type frameWriter struct {
 	mutex          sync.Mutex
 	response       http.ResponseWriter
+	encoder        *gob.Encoder // nil for JSON
 	isFlushPending bool
 }
 
-func (w *frameWriter) writeFrame(value any) error {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		return err
+func (w *frameWriter) writeFrame(value any) (err error) {
+	var encoded []byte
+	if w.encoder == nil {
+		if encoded, err = json.Marshal(value); err != nil {
+			return err
+		}
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if !w.isFlushPending {
 		w.isFlushPending = true
 		time.AfterFunc(flushDelay, w.flush)
+	}
+	if w.encoder != nil {
+		return w.encoder.Encode(value)
 	}
 	_, err = w.response.Write(append(encoded, '\n'))
 	return err

@@ -156,7 +156,7 @@ type FileQuery struct {
 	SkipsVersionLookup bool `json:"-"`
 	// Grouping is for a query that selects all pending files of a station, in any order.
 	Grouping Grouping `json:"-"`
-	// CountsOn, unless zero, lets the node omit the undelivered files that do not count on the day that starts then.
+	// CountsOn, unless zero, lets the node omit the undelivered files for which [File.CountsOnOtherDay] is false.
 	CountsOn time.Time `json:"-"`
 	// Cursor, unless nil, lets a listing with IsNewestFirst stop within the history, or continue there.
 	Cursor *history.Cursor `json:"-"`

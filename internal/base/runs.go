@@ -110,7 +110,7 @@ func (s *Service) omitUnselectedRuns(ctx context.Context, l *undeliveredList, qu
 		isSelected := isStalled || !query.IsStalled
 		if isSelected {
 			_, result := l.findCarrier(state, file, baseFreeBytes)
-			isSelected = (query.ReasonCode == "" || query.ReasonCode == result.Reason) && (query.State == "" || result.IsProtected == (query.State == fleet.FileProtected))
+			isSelected = result.Matches(query)
 		}
 		if !isSelected {
 			unselected.AddRange(file.ID, file.run.FileCount)
@@ -120,11 +120,11 @@ func (s *Service) omitUnselectedRuns(ctx context.Context, l *undeliveredList, qu
 	return err
 }
 
-// omitOtherDays omits the runs that do not count on the day that begins at start. See [api.File.ListDates].
+// omitOtherDays applies [api.FileQuery.CountsOn] to the runs.
 func (l *undeliveredList) omitOtherDays(start time.Time) {
 	var others custody.IDSetBuilder
 	for file := range l.iterateUsualRuns(l.collectUnusualIDs(), backlog.RunLimits{IgnoresBundles: true}) {
-		if dates := (api.File{AcceptedAt: file.AcceptedAt.UTC(), ModifiedAt: file.ModTime.UTC()}).ListDates(); !slices.Contains(dates, api.FormatDate(start)) {
+		if !(api.File{AcceptedAt: file.AcceptedAt.UTC(), ModifiedAt: file.ModTime.UTC()}).CountsOnOtherDay(start) {
 			others.AddRange(file.ID, file.run.FileCount)
 		}
 	}

@@ -23,6 +23,8 @@ const (
 	healthInterval = time.Minute
 	// refreshPauseFactor times the duration of a diagnosis passes before the next.
 	refreshPauseFactor = 20
+	// maxBusyPause limits that pause, unless the diagnoses would take over a fifth of the time. Under load they mostly wait for locks.
+	maxBusyPause = 20 * time.Second
 )
 
 // Options configures [New].
@@ -100,7 +102,7 @@ func (m *Monitor) refreshPeriodically(ctx context.Context) {
 		}
 		start := time.Now()
 		m.refreshBacklogReport()
-		pause = min(max(refreshInterval, refreshPauseFactor*time.Since(start)), maxReportAge)
+		pause = min(max(refreshInterval, refreshPauseFactor*time.Since(start)), max(maxBusyPause, 4*time.Since(start)), maxReportAge)
 	}
 }
 

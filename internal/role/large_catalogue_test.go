@@ -3,6 +3,7 @@ package role_test
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -71,6 +72,24 @@ func TestReportsOfALargeCatalogueAgreeWithItsList(t *testing.T) {
 		if files := home.QueryFiles(query); len(files) == 0 || !slices.EqualFunc(files, expected, func(a, b api.File) bool { return a.ID == b.ID }) {
 			t.Errorf("%+v lists %d files, expected %d", query, len(files), len(expected))
 		}
+	}
+
+	expectFilter := func(observer *roletest.Node, query api.FileQuery, isSelected func(api.File) bool) {
+		isOther := func(file api.File) bool { return !isSelected(file) }
+		files, expected := slices.DeleteFunc(observer.QueryFiles(query), isOther), slices.DeleteFunc(observer.QueryFiles(api.FileQuery{}), isOther)
+		if len(files) == 0 || !slices.EqualFunc(files, expected, func(a, b api.File) bool { return a.ID == b.ID }) {
+			t.Errorf("%+v lists %d files at the %s, expected %d", query, len(files), observer.GetCore().Identity.Name, len(expected))
+		}
+	}
+	for _, observer := range []*roletest.Node{home, station} {
+		for _, reason := range []api.Reason{api.ReasonAtStation, api.ReasonInTransit, api.ReasonHoldersMissing} {
+			expectFilter(observer, api.FileQuery{ReasonCode: reason}, func(file api.File) bool { return file.ReasonCode == reason })
+		}
+		for pattern, expression := range map[api.Path]string{"/file-777": "^file-777$", "file-7?7": "^file-7.7$", "station/file-1999": "^file-1999$"} {
+			expectFilter(observer, api.FileQuery{Pattern: pattern}, func(file api.File) bool { return regexp.MustCompile(expression).MatchString(string(file.Path)) })
+		}
+		day := sent[len(sent)-1].ModifiedAt // The real time, which the simulated acceptances have left behind.
+		expectFilter(observer, api.FileQuery{CountsOn: day}, func(file api.File) bool { return file.CountsOnOtherDay(day) })
 	}
 
 	grouped, groupedErr := role.ListDays(t.Context(), home.Service, api.FileQuery{})

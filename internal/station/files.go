@@ -55,9 +55,6 @@ func (s *Service) ListDayTotals() []history.DayTotal { return s.store.ListDayTot
 func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, query api.FileQuery, emit func(api.File) error) error {
 	filter.SkipsVersionLookup = true // describeFile does not read Entry.IsSuperseded.
 	listing := s.store.StartListing(filter)
-	if query.IsMarker || query.State != "" && query.State != fleet.FileAccepted && query.State != fleet.FileProtected {
-		listing.OmitMembers()
-	}
 	emitFile := func(file *store.File) error { return emit(s.describeFile(file)) }
 	listSettled := func() error {
 		if !needsHistory {
@@ -71,6 +68,9 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 		return emit(described)
 	}
 	listPending := func() error {
+		if err := s.omitUnselectedMembers(ctx, listing, query); err != nil {
+			return err
+		}
 		if query.Grouping != api.GroupNothing {
 			if err := listing.SummarizeMembers(ctx, query.Grouping == api.GroupByDates, emitGroup); err != nil {
 				return err

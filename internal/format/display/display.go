@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 )
@@ -57,6 +58,9 @@ func FormatAge(now, event time.Time) string {
 // EscapeControl replaces control characters with Go escapes, so that a message that
 // quotes a file name stays on one line and cannot drive the terminal.
 func EscapeControl(text string) string {
+	if utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl) {
+		return text
+	}
 	var escaped strings.Builder
 	for _, character := range text {
 		if unicode.IsControl(character) {

@@ -2,8 +2,11 @@ package manifest
 
 import (
 	"cmp"
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 
 	"courier/internal/fleet"
@@ -18,7 +21,14 @@ type FileID struct {
 }
 
 // String returns STATION-EPOCH-SEQUENCE, which is a valid file name on every file system.
-func (id FileID) String() string { return fmt.Sprintf("%s-%s-%d", id.Station, id.Epoch, id.Sequence) }
+func (id FileID) String() string {
+	var fields [4 + 8]byte // A listing formats millions, for which fmt is too slow.
+	binary.BigEndian.PutUint32(fields[:], uint32(id.Station))
+	binary.BigEndian.PutUint64(fields[4:], uint64(id.Epoch))
+	text := append(hex.AppendEncode(make([]byte, 0, 32), fields[:4]), '-')
+	text = append(hex.AppendEncode(text, fields[len(fields)-5:]), '-')
+	return string(strconv.AppendUint(text, uint64(id.Sequence), 10))
+}
 
 // IsPush reports whether id names a push, which the fleet key signs in the place of a station.
 func (id FileID) IsPush() bool { return id.Station == fleet.Authority }

@@ -48,6 +48,15 @@ type Result struct {
 	DistinctPieceCount int
 }
 
+// Matches reports whether an accepted file with this result has the state and the reason of query.
+func (r Result) Matches(query api.FileQuery) bool {
+	state := fleet.FileAccepted
+	if r.IsProtected {
+		state = fleet.FileProtected
+	}
+	return (query.State == "" || query.State == state) && (query.ReasonCode == "" || query.ReasonCode == r.Reason)
+}
+
 // DiagnoseFile returns the state of file as of [scheduler.Scheduler.SetTime].
 func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result {
 	holders, base := s.ListPublishedHolders(file.ID), s.GetBaseHolding(file.ID)

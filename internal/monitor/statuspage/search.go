@@ -113,10 +113,10 @@ func listFilesOfDay(ctx context.Context, source Source, query api.FileQuery, vis
 	if query.Since.IsZero() {
 		return source.ListFiles(ctx, query, visit)
 	}
-	date, undelivered := api.FormatDate(query.Since), query
+	undelivered := query
 	undelivered.Since, undelivered.Until, undelivered.OmitsHistory, undelivered.CountsOn = time.Time{}, time.Time{}, true, query.Since
 	err := source.ListFiles(ctx, undelivered, func(file api.File) error {
-		if api.FormatDate(file.AcceptedAt) == date || !slices.Contains(file.ListDates(), date) {
+		if !file.CountsOnOtherDay(query.Since) {
 			return nil
 		}
 		return visit(file)

@@ -72,8 +72,11 @@ func (l *Listing) VisitPending(ctx context.Context, visit func(*File) error) err
 	return visitSingles(nil)
 }
 
-// OmitMembers removes from l the files that were pending members at its start.
-func (l *Listing) OmitMembers() { l.members = custody.IDSet{} }
+// GetMembers returns the files of l that were pending members at its start, whether or not they match its filter.
+func (l *Listing) GetMembers() custody.IDSet { return l.members }
+
+// OmitMembers removes some of those from l.
+func (l *Listing) OmitMembers(ids custody.IDSet) { l.members = l.members.Subtract(ids) }
 
 // SummarizeMembers is [backlog.Backlog.Summarize] for the members of l, whose filter must select all of them.
 // [Listing.VisitPending] then visits the other files.

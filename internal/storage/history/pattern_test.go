@@ -2,6 +2,7 @@ package history
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,6 +22,11 @@ func checkMatch(t *testing.T, pattern Pattern, path string) bool {
 	if filter.Add(AppendPathProbe(nil, path)); isMatch && !filter.PassesAny(pattern.ListProbes(id.Station)) {
 		t.Fatalf("the probes of %q reject the matching path %q", pattern.matchers[0].text, path)
 	}
+	paths, texts := pattern.ListLiterals(id.Station)
+	isBelow := paths == nil || slices.ContainsFunc(paths, func(ancestor string) bool { return strings.HasPrefix(path+"/", ancestor+"/") })
+	if isMatch && (!isBelow || texts != nil && !slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(path, text) })) {
+		t.Fatalf("the literals %q and %q of %q reject the matching path %q", paths, texts, pattern.matchers[0].text, path)
+	}
 	return isMatch
 }
 
@@ -38,9 +44,10 @@ func TestPatternsAndSearchesFindPaths(t *testing.T) {
 			"HHZ*002": bySearch, "HHZ*003": never, "*HHZ*002": byPath, "sds*S1*002": bySearch, "2027.00[12]": bySearch, "{BHZ,HHZ}.D.2027": bySearch,
 			"north/sds/**/*.002": byPattern, "north/*.002": bySearch, "2027/**/XX*": bySearch,
 		},
-		"Zu\u0308rich/a": {"Z\u00fcrich": byPath, "Zu\u0308rich": byPath, "Z?rich/*": byPath, "\u00fcri": bySearch, "Zurich": never},
-		"Z\u00fcrich/a":  {"Zu\u0308rich": byPath, "north/Zu\u0308*": byPattern},
-		"caf\xe9/a":      {`"caf\xe9/a"`: bySearch, "caf\xe9": byPath, "caf\xe8": never},
+		"Zu\u0308rich/a":   {"Z\u00fcrich": byPath, "Zu\u0308rich": byPath, "Z?rich/*": byPath, "\u00fcri": bySearch, "Zurich": never},
+		"Z\u00fcrich/a":    {"Zu\u0308rich": byPath, "north/Zu\u0308*": byPattern},
+		"site/273\u212a/a": {"site/273K": byPath, "273K": byPath},
+		"caf\xe9/a":        {`"caf\xe9/a"`: bySearch, "caf\xe9": byPath, "caf\xe8": never},
 	} {
 		for text, expected := range expectedByText {
 			pattern, patternErr := ParsePattern(text)

@@ -2,6 +2,8 @@ package history
 
 import (
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/text/unicode/norm"
@@ -65,9 +67,9 @@ func (p Pattern) ListProbes(station fleet.NodeID) (probes []Probe) {
 	return probes
 }
 
-// compileGlobProbe uses the runs of literal characters. It omits slashes, which match nothing beside "**".
-func compileGlobProbe(glob string) (probe Probe) {
-	var literal string
+// listGlobLiterals returns the runs of literal characters. It omits slashes, which match nothing beside "**".
+func listGlobLiterals(glob string) []string {
+	literals := []string{""}
 	for glob != "" {
 		token := globToken.FindString(glob)
 		rest := glob[len(token):]
@@ -75,10 +77,49 @@ func compileGlobProbe(glob string) (probe Probe) {
 			_, rest = splitAlternatives(glob)
 		}
 		if glob = rest; slices.Contains([]byte(`*?[{/\`), token[0]) {
-			probe, literal = appendTrigrams(probe, literal), ""
+			literals = append(literals, "")
 		} else {
-			literal += token
+			literals[len(literals)-1] += token
 		}
 	}
-	return appendTrigrams(probe, literal)
+	return literals
+}
+
+func compileGlobProbe(glob string) (probe Probe) {
+	for _, literal := range listGlobLiterals(glob) {
+		probe = appendTrigrams(probe, literal)
+	}
+	return probe
+}
+
+// ListLiterals describes the paths of station that p matches, for a search in a database. Each of them is or is below one of
+// paths, and contains one of texts. Either is nil if p allows no such statement.
+func (p Pattern) ListLiterals(station fleet.NodeID) (paths, texts []string) {
+	hasOnlyPaths := true
+	for _, m := range p.matchers {
+		if !m.appliesTo(station) {
+			continue
+		}
+		literals := []string{m.text}
+		if m.glob != "" {
+			literals = listGlobLiterals(m.text)
+		}
+		// Normalization changes only other characters, and those three, which it also makes of others.
+		isUnstable := func(character rune) bool { return character >= utf8.RuneSelf || strings.ContainsRune("K;`", character) }
+		stable := strings.FieldsFunc(strings.Join(literals, "K"), isUnstable)
+		if len(stable) == 0 {
+			return nil, nil
+		}
+		// An ancestor that normalization cannot change holds the path.
+		ancestor := m.text
+		if index := strings.IndexFunc(ancestor, isUnstable); index >= 0 {
+			ancestor = ancestor[:max(strings.LastIndexByte(ancestor[:index], '/'), 0)]
+		}
+		hasOnlyPaths = hasOnlyPaths && m.scope == scopePath && m.glob == "" && ancestor != ""
+		paths, texts = append(paths, ancestor), append(texts, slices.MaxFunc(stable, func(a, b string) int { return len(a) - len(b) }))
+	}
+	if !hasOnlyPaths {
+		paths = nil
+	}
+	return paths, texts
 }

@@ -89,12 +89,22 @@ func (b *Backlog) Scan(ctx context.Context, ids custody.IDSet, filter history.Fi
 	if filter.IsNewestFirst {
 		slices.Reverse(batches)
 	}
-	var tested custody.IDSetBuilder
+	mayMatch, err := b.newBatchFilter(filter.Pattern, batches)
+	if err != nil {
+		return gone, err
+	}
+	var tested, skipped custody.IDSetBuilder
 	for _, current := range batches {
 		var entries []directory.Entry
 		hasRows := !filter.OverlapsPeriod(current.Accepted.Start, current.Accepted.End)
 		err := ctx.Err()
+		var isCandidate bool
 		if !hasRows && err == nil {
+			if isCandidate, err = mayMatch(current); !isCandidate {
+				skipped.AddRange(current.First, current.Count)
+			}
+		}
+		if isCandidate && err == nil {
 			err = b.useTable(func(table *versions.Table) (err error) {
 				r := run{current, 0, current.Count}.locateRows()
 				entries, err = table.ListMatching(&r.Batch, r.firstIndex, r.count, func(id manifest.FileID, acceptedAt fleet.Time, path string) bool {
@@ -117,13 +127,15 @@ func (b *Backlog) Scan(ctx context.Context, ids custody.IDSet, filter history.Fi
 			tested.AddRange(current.First, current.Count)
 		}
 	}
-	return ids.Subtract(tested.Build()), nil
+	// A member that is still pending was in the table when its batch was ruled out.
+	return ids.Subtract(tested.Build()).Subtract(skipped.Build().Intersect(b.GetPendingIDs())), nil
 }
 
 // A Group is pending members that have one bundle, or that wait in one class.
 type Group struct {
 	// Header is that of the bundle. For waiting members it has the ID of the first, and their mean size.
 	manifest.Header
+	Members   custody.IDSet
 	FileCount int
 	// PayloadBytes is that of the members.
 	PayloadBytes int64
@@ -137,7 +149,7 @@ func (b *Backlog) ListGroups() []Group {
 	defer b.mutex.Unlock()
 	var groups []Group
 	addGroup := func(header manifest.Header, ids custody.IDSet) {
-		group := Group{Header: header}
+		group := Group{Header: header, Members: ids}
 		for r := range b.iterateRuns(ids) {
 			if group.FileCount == 0 || r.Accepted.Start < group.AcceptedAt {
 				group.OldestID, group.AcceptedAt = r.GetID(r.firstIndex), r.Accepted.Start

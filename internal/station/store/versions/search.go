@@ -1,0 +1,42 @@
+package versions
+
+import (
+	"strings"
+
+	"courier/internal/station/store/directory"
+	"courier/internal/storage/database"
+)
+
+// maxIndexedMatches bounds the time for which a search of the index keeps acceptances waiting.
+const maxIndexedMatches = 100_000
+
+// FindBatches returns the numbers of the batches that have one of paths, or a file below one. It returns nil if those files are too many.
+func (t *Table) FindBatches(paths []string) (numbers map[int64]bool, _ error) {
+	numbers, matchCount := map[int64]bool{}, 0
+	err := t.db.Transact(func(tx *database.Tx) error {
+		for _, path := range paths { // The digit follows the slash. A few other names lie in that range too.
+			for row := range tx.Query("SELECT id FROM versions INDEXED BY versions_by_path WHERE path >= ? AND path < ? LIMIT ?", path, path+"0", maxIndexedMatches) {
+				numbers[row.GetInt(0)/directory.MaxEntryCount] = true
+				matchCount++
+			}
+		}
+		return nil
+	})
+	if matchCount >= maxIndexedMatches {
+		return nil, err
+	}
+	return numbers, err
+}
+
+// ContainsText reports whether a path in batch contains one of texts. It is several times faster than [Table.ListMatching].
+func (t *Table) ContainsText(batch *Batch, texts []string) (isFound bool, _ error) {
+	arguments := []any{getRowID(batch, 0), getRowID(batch, batch.Count-1)}
+	for _, text := range texts {
+		arguments = append(arguments, text)
+	}
+	err := t.db.Transact(func(tx *database.Tx) error {
+		isFound = tx.QueryInt("SELECT 1 FROM versions WHERE id BETWEEN ? AND ? AND (0"+strings.Repeat(" OR instr(path, ?)", len(texts))+") LIMIT 1", arguments...) == 1
+		return nil
+	})
+	return isFound, err
+}
