@@ -141,7 +141,7 @@ MUTATIONS = {
         "station/store", "< maxPromptIncrements", "< 20*maxPromptIncrements", "growing files make few parts", scenario="RelayParkedAtGrowingFiles"),
     "spool-not-healed": Mutation("station/spool", "case len(failed) == 0:", "case true: damaged = append(damaged, failed...)", "P4 the station keeps", "growth,large-files,bit-rot"),
     "torn-snapshot": Mutation(
-        "station/store", "|| maphash.Bytes(f.seed, data[start:end]) != f.hashes[index]", "", "station/store.TestChangingFileIsAcceptedAsItWasAtOneTime"),
+        "station/store/ingest", "|| maphash.Bytes(f.seed, data[start:end]) != f.hashes[index]", "", "station/store.TestChangingFileIsAcceptedAsItWasAtOneTime"),
     "correction-missed": Mutation(
         "station/store/blockdiff", "|| c.digest.Sum64() != c.old.Blocks[", "|| c.blockStart < headBytes && c.digest.Sum64() != c.old.Blocks[",
         "P2 growing/|P3 an accepted", "growth,rewrite,large-files,station-death"),

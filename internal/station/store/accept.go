@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"unique"
 
@@ -16,50 +15,10 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/station/store/effort"
+	"courier/internal/station/store/ingest"
 	"courier/internal/station/store/tips"
 	"courier/internal/storage/vfs"
 )
-
-var (
-	// ErrChanged is wrapped by errors that report a file that was modified while it was copied.
-	ErrChanged = errors.New("the file is still changing")
-	// ErrTooLarge is wrapped by errors that report a file above Options.MaxFileBytes.
-	ErrTooLarge = errors.New("the file is too large")
-)
-
-// Request offers one file to the station.
-type Request struct {
-	// SourcePath is the file to copy. The station never modifies it.
-	SourcePath string
-	// Path is the name under which the base delivers it.
-	Path          string
-	Priority      manifest.Priority
-	LossTolerance uint8
-	// Again accepts and delivers the file even if the same version was accepted before.
-	Again bool
-	// ResendOf is [manifest.Secret.ResendOf].
-	ResendOf manifest.FileID
-	// FS, if not nil, is the file system of SourcePath.
-	FS vfs.FS
-	// Expected, if not nil, has the [vfs.Stamp] that the file must still have.
-	Expected fs.FileInfo
-	// IsGrowing allows changes during the copy. The station accepts the content that the file had at one instant.
-	IsGrowing bool
-	// isIncrement is set by [Station.AcceptIncrement].
-	isIncrement bool
-	// dataSet is [manifest.Secret.DataSet].
-	dataSet string
-	// IsUnfinished is [manifest.Secret.IsUnfinished].
-	IsUnfinished bool
-	// PredatesStore reports that an earlier store may have sent the file, and that it will stay where it is.
-	// The result may then be an inquiry; see [File.IsInquiry].
-	PredatesStore bool
-	// PrecedesRestore, if not nil, reports a version that the file must not be taken for, because the fleet
-	// may know of its expiry or of a later version.
-	PrecedesRestore func(manifest.FileID) bool
-	// Progress, if not nil, receives the number of bytes read so far.
-	Progress func(readBytes int64)
-}
 
 // Result describes an accepted file.
 type Result struct {
@@ -72,7 +31,7 @@ type Result struct {
 
 // acceptance is one call of Accept that has to store a copy.
 type acceptance struct {
-	*input
+	*ingest.Input
 	latest        File      // the previous version of the path, or the zero value
 	lost          *source   // a lost copy with the input's size and modification time, or nil
 	pathTip       *tips.Tip // set by continueChain; nil if the path has none
@@ -122,54 +81,31 @@ func (s *Station) Accept(ctx context.Context, request Request) (Result, error) {
 }
 
 func (s *Station) acceptFile(ctx context.Context, request Request) (result Result, err error) {
-	err = s.useInput(ctx, request, func(in *input) error {
+	err = s.useInput(ctx, request, func(in *ingest.Input) error {
 		result, err = s.acceptInput(in)
-		result.IsDatabase = in.isDatabase
+		result.IsDatabase = in.IsDatabase
 		return err
 	})
 	return result, err
 }
 
 // useInput calls use with the open source of request, and with its path locked.
-func (s *Station) useInput(ctx context.Context, request Request, use func(*input) error) error {
+func (s *Station) useInput(ctx context.Context, request Request, use func(*ingest.Input) error) error {
 	if err := manifest.ValidatePath(request.Path); err != nil {
 		return err
 	}
 	resumeImprovements := s.preemptImprovement(request.Path)
-	unlockPath, err := s.lockPath(ctx, request.Path)
+	unlockPath, err := s.lockedPaths.Lock(ctx, request.Path)
 	resumeImprovements()
 	if err != nil {
 		return err
 	}
 	defer unlockPath()
-	releaseDescriptor, err := s.acquireDescriptor(ctx, request.Priority)
-	if err != nil {
-		return err
-	}
-	if in, err := s.readShortInput(ctx, request); in != nil || err != nil {
-		if releaseDescriptor(); err != nil {
-			return err
-		}
-		return s.useShortInput(in, use)
-	}
-	defer releaseDescriptor()
-	return s.useSource(ctx, request, func(in *input) error {
-		if err := s.checkSize(in); err != nil {
-			return err
-		}
-		return s.useConsistent(in, use)
-	})
+	return s.inputs.UseInput(ctx, request, use)
 }
 
-func (s *Station) checkSize(in *input) error {
-	if in.info.Size() > s.options.MaxFileBytes {
-		return fmt.Errorf("%w: %d bytes exceed max_file_bytes=%d", ErrTooLarge, in.info.Size(), s.options.MaxFileBytes)
-	}
-	return nil
-}
-
-func (s *Station) acceptInput(in *input) (Result, error) {
-	a := &acceptance{input: in}
+func (s *Station) acceptInput(in *ingest.Input) (Result, error) {
+	a := &acceptance{Input: in}
 	if isDuplicate, err := s.compareWithLatest(a); isDuplicate || err != nil {
 		return Result{File: a.latest, IsDuplicate: true}, err
 	}
@@ -186,8 +122,8 @@ func (s *Station) acceptInput(in *input) (Result, error) {
 			}
 		}
 		// The restored version is older than the latest, or has a lower priority or loss tolerance than the input.
-		a.readBytes = 0
-		a = &acceptance{input: in, latest: a.latest}
+		a.ReadBytes = 0
+		a = &acceptance{Input: in, latest: a.latest}
 	}
 	src, err := s.storeVersion(a)
 	if err != nil {
@@ -199,29 +135,9 @@ func (s *Station) acceptInput(in *input) (Result, error) {
 // restoreVersion stores the input in the place of a.lost. The payload of a delta cannot be reproduced.
 func (s *Station) restoreVersion(a *acceptance) (*source, error) {
 	if a.lost.secret.Delta != nil {
-		return s.storeReplacement(a.input, a.lost)
+		return s.storeReplacement(a.Input, a.lost)
 	}
 	return s.storeFile(a)
-}
-
-// lockPath serializes the acceptances of one path, so that versions are ordered and concurrent
-// retries create one file.
-func (s *Station) lockPath(ctx context.Context, path string) (unlock func(), err error) {
-	unlocked := make(chan struct{})
-	for {
-		holder, isLocked := s.lockedPaths.LoadOrStore(path, unlocked)
-		if !isLocked {
-			return func() {
-				s.lockedPaths.Delete(path)
-				close(unlocked)
-			}, nil
-		}
-		select {
-		case <-holder.(chan struct{}):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
 }
 
 // compareWithLatest sets a.latest and a.lost, and reports whether the input is identical to a
@@ -235,12 +151,12 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 	if a.compareDataSet(); a.Again {
 		return false, nil
 	}
-	if latest.MatchesAttributes(a.info) {
+	if latest.MatchesAttributes(a.Info) {
 		if displacing, err := s.listDisplacing(latest); len(displacing) > 0 || err != nil {
 			return false, err
 		}
 	}
-	if latest.State == fleet.FileExpired || latest.State == fleet.FileSourceLost || !latest.MatchesAttributes(a.info) {
+	if latest.State == fleet.FileExpired || latest.State == fleet.FileSourceLost || !latest.MatchesAttributes(a.Info) {
 		a.lost = s.findLostCopy(a)
 		return false, nil
 	}
@@ -249,14 +165,14 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 	}
 
 	// Equal attributes prove nothing: cameras reuse names, and FAT timestamps step by 2 s.
-	if a.info.Size() > maxSmallFileBytes {
-		releaseStream, err := s.acquireStream(a.input)
+	if a.Info.Size() > maxSmallFileBytes {
+		releaseStream, err := s.acquireStream(a.Input)
 		if err != nil {
 			return false, err
 		}
 		defer releaseStream()
 	}
-	if isDuplicate, err = a.matchPrefix(latest); !isDuplicate || err != nil || latest.State != fleet.FileAccepted {
+	if isDuplicate, err = matchPrefix(a.Input, latest); !isDuplicate || err != nil || latest.State != fleet.FileAccepted {
 		return isDuplicate, err
 	}
 	return !a.raiseOptions(), nil
@@ -276,11 +192,11 @@ func (a *acceptance) raiseOptions() (isHigher bool) {
 func (s *Station) findLostCopy(a *acceptance) (lost *source) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if a.latest.State == fleet.FileSourceLost && a.latest.MatchesAttributes(a.info) {
+	if a.latest.State == fleet.FileSourceLost && a.latest.MatchesAttributes(a.Info) {
 		return s.findSource(a.latest.ID)
 	}
 	for _, src := range s.lostSources {
-		if src.isListed() && src.secret.Path == a.Path && src.describeState().MatchesAttributes(a.info) &&
+		if src.isListed() && src.secret.Path == a.Path && src.describeState().MatchesAttributes(a.Info) &&
 			(lost == nil || src.secret.Version > lost.secret.Version) {
 			lost = src
 		}
@@ -294,7 +210,7 @@ func (s *Station) storeFile(a *acceptance) (src *source, err error) {
 		return nil, err
 	}
 	defer s.beginStoring(a)()
-	if a.info.Size() <= maxSmallFileBytes {
+	if a.Info.Size() <= maxSmallFileBytes {
 		src, err = s.storeSmallFile(a)
 	} else {
 		src, err = s.storeLargeFile(a)
@@ -341,7 +257,7 @@ func (s *Station) createSource(a *acceptance, hasher *manifest.Hasher) (*source,
 	digest, checkpoints := hasher.Sum()
 	checkContent := a.checkContent
 	if checkContent == nil {
-		checkContent = func([sha256.Size]byte) error { return a.finishReading() }
+		checkContent = func([sha256.Size]byte) error { return a.FinishReading() }
 	}
 	if err := checkContent(digest); err != nil {
 		return nil, err
@@ -371,8 +287,8 @@ func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifes
 		return a.lost.Header, a.lost.secret
 	}
 	now := s.options.Now()
-	secret := manifest.Secret{Path: a.Path, Version: s.chooseVersion(a, now), ModTime: a.info.ModTime(), SHA256: digest, Again: a.Again, ResendOf: a.ResendOf}
-	secret.IsUnfinished, secret.DataSet = a.IsUnfinished, a.dataSet
+	secret := manifest.Secret{Path: a.Path, Version: s.chooseVersion(a, now), ModTime: a.Info.ModTime(), SHA256: digest, Again: a.Again, ResendOf: a.ResendOf}
+	secret.IsUnfinished, secret.DataSet = a.IsUnfinished, a.DataSet
 	secret.Version = cmp.Or(a.version, secret.Version)
 	header := s.chooseHeader(a, a.encoded.PayloadBytes)
 	header.ID, header.AcceptedAt = s.issueID(a), fleet.ConvertTime(now)

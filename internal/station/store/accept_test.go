@@ -119,9 +119,9 @@ func TestChangeDuringCopyIsRefused(t *testing.T) {
 
 func TestFailedRequestStoresNothing(t *testing.T) {
 	f := newFixture(t)
-	f.options.MaxFileBytes = 2 * maxSmallFileBytes
-	requireNoError(t, writeSource(f.memory, "limit", make([]byte, f.options.MaxFileBytes)))
-	requireNoError(t, writeSource(f.memory, "above", make([]byte, f.options.MaxFileBytes+1)))
+	f.inputs.MaxFileBytes = 2 * maxSmallFileBytes
+	requireNoError(t, writeSource(f.memory, "limit", make([]byte, f.inputs.MaxFileBytes)))
+	requireNoError(t, writeSource(f.memory, "above", make([]byte, f.inputs.MaxFileBytes+1)))
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	for _, test := range []struct {

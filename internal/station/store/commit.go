@@ -5,12 +5,12 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"courier/internal/format/manifest"
 	"courier/internal/scheduler/bundling"
 	"courier/internal/station/spool"
 	"courier/internal/station/store/directory"
+	"courier/internal/station/store/ingest"
 	"courier/internal/storage/buffer"
 )
 
@@ -22,9 +22,8 @@ const (
 
 	maxBatchBytes        = 8 << 20
 	maxConcurrentBatches = 3
-	// A batch of members stays open while each memberJoinInterval adds one, up to minMemberBatchCount. On a disk with a fast
+	// A batch of members stays open while files keep arriving, up to minMemberBatchCount. On a disk with a fast
 	// fsync, it would otherwise have a file or two, and memory and disk space follow the number of batches.
-	memberJoinInterval  = time.Millisecond
 	minMemberBatchCount = 256
 
 	// maxStreamCount limits the large files that are copied at once. Urgent files have streams of
@@ -47,14 +46,6 @@ type batchKey struct {
 	class    bundling.Class
 }
 
-// batch is the small files of one group commit.
-type batch struct {
-	payloads  []payload
-	sizeBytes int
-	done      chan struct{}
-	err       error
-}
-
 func (a *acceptance) newPayload(src *source, data []byte) payload {
 	p := payload{source: src, data: data, replaced: a.replaced, releaseSpace: a.releaseSpace}
 	if a.lost != nil && a.lost.ID == src.ID {
@@ -63,17 +54,17 @@ func (a *acceptance) newPayload(src *source, data []byte) payload {
 	return p
 }
 
-func (s *Station) acquireStream(in *input) (release func(), err error) {
+func (s *Station) acquireStream(in *ingest.Input) (release func(), err error) {
 	streams := s.streams
 	if in.Priority == manifest.PriorityUrgent {
 		streams = s.urgentStreams
 	}
-	return func() { streams.Release(1) }, streams.Acquire(in.ctx, 1)
+	return func() { streams.Release(1) }, streams.Acquire(in.Context, 1)
 }
 
 // storeLargeFile streams the input into a spool file of its own.
 func (s *Station) storeLargeFile(a *acceptance) (*source, error) {
-	releaseStream, err := s.acquireStream(a.input)
+	releaseStream, err := s.acquireStream(a.Input)
 	if err != nil {
 		return nil, err
 	}
@@ -93,15 +84,15 @@ func (s *Station) storeLargeFile(a *acceptance) (*source, error) {
 
 // storeSmallFile encodes and signs the input on the calling goroutine, then joins a batch.
 func (s *Station) storeSmallFile(a *acceptance) (*source, error) {
-	if err := s.memory.smallFiles.Acquire(a.ctx, a.info.Size()); err != nil {
+	if err := s.memory.smallFiles.Acquire(a.Context, a.Info.Size()); err != nil {
 		return nil, err
 	}
-	defer s.memory.smallFiles.Release(a.info.Size())
+	defer s.memory.smallFiles.Release(a.Info.Size())
 	var data []byte
-	if a.info.Size() < buffer.AlignmentBytes { // The pool costs more than so short an allocation.
-		data = make([]byte, a.info.Size())
+	if a.Info.Size() < buffer.AlignmentBytes { // The pool costs more than so short an allocation.
+		data = make([]byte, a.Info.Size())
 	} else {
-		data = buffer.Acquire(int(a.info.Size()))
+		data = buffer.Acquire(int(a.Info.Size()))
 		defer buffer.Release(data)
 	}
 	encoded := bytes.NewBuffer(data[:0]) // a payload is never longer than its content
@@ -111,12 +102,13 @@ func (s *Station) storeSmallFile(a *acceptance) (*source, error) {
 		return nil, err
 	}
 	s.markCommitting(a)
-	var key batchKey
-	if a.isMember {
-		key = batchKey{true, bundling.Class{Priority: src.Priority, LossTolerance: src.LossTolerance}}
+	a.ReleaseProcessor()
+	p := a.newPayload(src, encoded.Bytes())
+	if !a.isMember {
+		return src, s.commits.Join(batchKey{}, p, len(p.data), 1, s.writeSpool)
 	}
-	a.releaseProcessor()
-	return src, s.joinBatch(key, a.newPayload(src, encoded.Bytes()))
+	key := batchKey{true, bundling.Class{Priority: src.Priority, LossTolerance: src.LossTolerance}}
+	return src, s.commits.Join(key, p, len(p.data), minMemberBatchCount, s.commitMembers)
 }
 
 // markCommitting counts a in s.committingCount until its reservation ends.
@@ -129,49 +121,6 @@ func (s *Station) markCommitting(a *acceptance) {
 		s.committingCount--
 		releaseReservation()
 	})
-}
-
-// joinBatch returns once p is durable. The first file of a batch commits it, and others join for
-// as long as it waits for its turn, so a lone file that travels alone is never delayed.
-func (s *Station) joinBatch(key batchKey, p payload) error {
-	s.batchMutex.Lock()
-	b := s.openBatches[key]
-	isFirst := b == nil || b.sizeBytes+len(p.data) > maxBatchBytes || len(b.payloads) == directory.MaxEntryCount
-	if isFirst {
-		b = &batch{done: make(chan struct{})}
-		s.openBatches[key] = b
-	}
-	b.payloads = append(b.payloads, p)
-	b.sizeBytes += len(p.data)
-	s.batchMutex.Unlock()
-
-	if isFirst {
-		commit := s.writeSpool
-		if key.isMember {
-			commit = s.commitMembers
-			s.waitForMembers(b)
-		}
-		s.batchSlots.Acquire()
-		s.batchMutex.Lock()
-		if s.openBatches[key] == b {
-			delete(s.openBatches, key)
-		}
-		s.batchMutex.Unlock()
-		b.err = commit(b.payloads)
-		s.batchSlots.Release()
-		close(b.done)
-	}
-	<-b.done
-	return b.err
-}
-
-func (s *Station) waitForMembers(b *batch) {
-	for previousCount, count := 0, 1; count > previousCount && count < minMemberBatchCount; {
-		time.Sleep(memberJoinInterval)
-		s.batchMutex.Lock()
-		previousCount, count = count, len(b.payloads)
-		s.batchMutex.Unlock()
-	}
 }
 
 // writeSpool stores small files in a new spool file.
@@ -247,7 +196,7 @@ func (s *Station) registerSpool(file *spoolFile, payloads []payload) {
 			file.sources = slices.DeleteFunc(file.sources, func(src *source) bool { return src == p.source })
 		}
 	}
-	s.indexNewSpool(file)
+	s.index.AddFile(file.name, file.describeDirectory())
 	s.addSpool(file)
 	s.newestSources.addSources(slices.DeleteFunc(slices.Clone(file.sources), func(src *source) bool { return !src.isListed() }))
 }

@@ -11,6 +11,7 @@ import (
 
 	"courier/internal/format/manifest"
 	"courier/internal/station/store/blockdiff"
+	"courier/internal/station/store/ingest"
 	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
 )
@@ -179,7 +180,7 @@ func (s *Station) hashStoredContent(ctx context.Context, id manifest.FileID) (bl
 	}
 	defer content.closeFiles()
 	c := blockdiff.NewComparison(blockdiff.Hashes{})
-	err = newDerivedInput(ctx, Request{}, content, content.sizeBytes, s.options.Now()).copyRange(c, 0, content.sizeBytes)
+	err = ingest.NewDerivedInput(ctx, Request{}, content, content.sizeBytes, s.options.Now()).CopyRange(c, 0, content.sizeBytes)
 	c.FinishBlock()
 	return c.Current, err
 }

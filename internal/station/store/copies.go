@@ -12,6 +12,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/station/spool"
 	"courier/internal/station/store/quota"
+	"courier/internal/station/store/retention"
 	"courier/internal/storage/history"
 )
 
@@ -149,7 +150,7 @@ func (s *Station) markKeptCopies(isNeeded map[*source]bool) {
 	c.sizeBytes, c.hasRequested = s.members.totals.KeptBytes, nil
 	spools := map[*spoolFile]bool{}
 	isObsolete := func(id manifest.FileID) bool {
-		return isReleased(archival, id) || !archival.IsRequired && s.findSource(id) == nil
+		return retention.IsReleased(archival, id) || !archival.IsRequired && s.findSource(id) == nil
 	}
 	maps.DeleteFunc(c.dropped, func(id manifest.FileID, _ bool) bool { return isObsolete(id) })
 	maps.DeleteFunc(c.resent, func(id, _ manifest.FileID) bool { return isObsolete(id) })

@@ -77,7 +77,7 @@ func (trial *faultTrial) checkPromises(s *Station) error {
 	if err := s.RemoveSettled(func(manifest.FileID) bool { return true }); err != nil {
 		return err
 	}
-	if entries, err := s.options.FS.ReadDir(s.getSpoolPath("")); err != nil || len(entries) > 0 {
+	if entries, err := s.options.FS.ReadDir(s.spoolDirectory.GetPath("")); err != nil || len(entries) > 0 {
 		return errors.Join(fmt.Errorf("files remain after every ack: %v", entries), err)
 	}
 	return nil
@@ -115,7 +115,7 @@ func TestFaultsDuringAcceptanceAndAcks(t *testing.T) {
 		trial.acceptFiles(s, "empty", "a", "b")
 		trial.acceptFiles(s, "c")
 		err := errors.Join(s.Maintain(context.Background(), false), trial.acknowledgeFiles(s, "b", "c"))
-		s.isIndexDamaged = true // forces a compaction of this small index
+		s.index.IsDamaged = true // forces a compaction of this small index
 		err = errors.Join(err, s.Maintain(context.Background(), false))
 		trial.acceptFiles(s, "d", "a")
 		return err

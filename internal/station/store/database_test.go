@@ -9,6 +9,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"courier/internal/station/store/ingest"
 	"courier/internal/station/store/snapshot"
 	"courier/internal/storage/vfs"
 )
@@ -34,9 +35,9 @@ func (f revertingFS) OpenFile(path string, flag int, mode os.FileMode) (vfs.File
 
 // ReadAt shows the value 3 only to the capture, which starts with a read of the first block alone.
 func (f revertingFile) ReadAt(data []byte, offset int64) (int, error) {
-	if len(data) == frozenBlockBytes && offset == 0 {
+	if len(data) == ingest.FrozenBlockBytes && offset == 0 {
 		f.setValue("3")
-	} else if len(data) > 2*frozenBlockBytes {
+	} else if len(data) > 2*ingest.FrozenBlockBytes {
 		f.setValue("2")
 	}
 	return f.File.ReadAt(data, offset)

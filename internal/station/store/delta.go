@@ -12,6 +12,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/station/store/blockdiff"
+	"courier/internal/station/store/ingest"
 	"courier/internal/station/store/tips"
 	"courier/internal/storage/vfs"
 )
@@ -40,8 +41,8 @@ func isDeltaRefused(err error) bool {
 
 // storeVersion stores the input as a new version, without the bytes that the base will have anyway.
 func (s *Station) storeVersion(a *acceptance) (*source, error) {
-	isSmall := a.info.Size() < minDeltaBytes
-	mayBeEdited := a.latest.SizeBytes > 0 && a.latest.SizeBytes <= a.info.Size()
+	isSmall := a.Info.Size() < minDeltaBytes
+	mayBeEdited := a.latest.SizeBytes > 0 && a.latest.SizeBytes <= a.Info.Size()
 	if !a.Again && (!isSmall || s.countIncrements() > 0) && !s.isBaseOutdated() {
 		src, err := s.continueChain(a, manifest.DeltaVersion)
 		if errors.Is(err, errNoDelta) && !errors.Is(err, errUnrelated) && !isSmall {
@@ -57,7 +58,7 @@ func (s *Station) storeVersion(a *acceptance) (*source, error) {
 		return s.storeFile(a)
 	case a.PredatesStore && !a.IsUnfinished:
 		return s.storeInquiry(a)
-	case (a.IsUnfinished || mayBeEdited) && s.mayFit(a, a.info.Size()) && !s.isBaseOutdated():
+	case (a.IsUnfinished || mayBeEdited) && s.mayFit(a, a.Info.Size()) && !s.isBaseOutdated():
 		return s.storeDelta(a, manifest.DeltaVersion, &tips.Tip{})
 	default:
 		return s.storeFile(a)
@@ -68,7 +69,7 @@ func (s *Station) storeVersion(a *acceptance) (*source, error) {
 func (s *Station) continueChain(a *acceptance, kind manifest.DeltaKind) (*source, error) {
 	name := tips.GetName(a.Path)
 	a.pathTip = s.tips.ReadTip(name)
-	if renamed := s.tips.FindName(vfs.GetStamp(a.info).Inode); renamed != "" && renamed != name {
+	if renamed := s.tips.FindName(vfs.GetStamp(a.Info).Inode); renamed != "" && renamed != name {
 		src, err := s.continueTip(a, kind, s.tips.ReadTip(renamed))
 		if err == nil {
 			s.tips.RemoveTip(renamed)
@@ -105,10 +106,10 @@ func (s *Station) findUnsentTip(a *acceptance) *tips.Tip {
 // continueTip accepts a nil tip. A tip from a backup may have a protected successor that the store has lost, whose
 // basis a second successor would overwrite.
 func (s *Station) continueTip(a *acceptance, kind manifest.DeltaKind, t *tips.Tip) (*source, error) {
-	if t == nil || t.SizeBytes == 0 || t.SizeBytes > a.info.Size() || a.PrecedesRestore != nil && a.PrecedesRestore(t.ID) {
+	if t == nil || t.SizeBytes == 0 || t.SizeBytes > a.Info.Size() || a.PrecedesRestore != nil && a.PrecedesRestore(t.ID) {
 		return nil, errNoDelta
 	}
-	if t.IsRewound() && (kind == manifest.DeltaIncrement || !s.exceedsAllowance(a.info.Size())) {
+	if t.IsRewound() && (kind == manifest.DeltaIncrement || !s.exceedsAllowance(a.Info.Size())) {
 		return nil, errNoDelta
 	}
 	s.mutex.Lock()
@@ -160,7 +161,7 @@ func (s *Station) storeDelta(a *acceptance, kind manifest.DeltaKind, previous *t
 	if kind == manifest.DeltaVersion {
 		prefixBytes = s.choosePrefixBytes(previous)
 	}
-	if !s.mayFit(a, prefixBytes+a.info.Size()-previous.SizeBytes) {
+	if !s.mayFit(a, prefixBytes+a.Info.Size()-previous.SizeBytes) {
 		return nil, piece.ErrQuotaExceeded
 	}
 	delta := &manifest.Delta{Kind: kind, IsChained: true, Basis: previous.Basis, Previous: previous.ID}
@@ -182,11 +183,11 @@ func (s *Station) storeDelta(a *acceptance, kind manifest.DeltaKind, previous *t
 			return nil, err
 		}
 	}
-	literals := a.deriveAcceptance(delta.ListLiterals(a.info.Size())...)
+	literals := a.deriveAcceptance(delta.ListLiterals(a.Info.Size())...)
 	literals.delta, literals.contentDigest = delta, digest
 	literals.latest.Version = max(a.latest.Version+1, previous.Version) - 1 // versions do not decrease along a chain
 	if kind == manifest.DeltaVersion && delta.HasReference() {
-		literals.replacementBytes = min(previous.ChainBytes+literals.info.Size(), a.info.Size())
+		literals.replacementBytes = min(previous.ChainBytes+literals.Info.Size(), a.Info.Size())
 	}
 	src, err := s.storeFile(literals)
 	if err != nil {
@@ -201,7 +202,7 @@ func (s *Station) storeDelta(a *acceptance, kind manifest.DeltaKind, previous *t
 		next.IncrementBytes, next.RestartCount = previous.IncrementBytes+src.SizeBytes, previous.RestartCount
 	}
 	if kind == manifest.DeltaIncrement || a.IsUnfinished {
-		next.Inode = vfs.GetStamp(a.info).Inode
+		next.Inode = vfs.GetStamp(a.Info).Inode
 	}
 	next.InheritRestarts(a.pathTip, delta)
 	s.saveTip(a, next)
@@ -212,15 +213,15 @@ func (s *Station) storeDelta(a *acceptance, kind manifest.DeltaKind, previous *t
 // SHA-256 only for a version.
 func (s *Station) compareInput(a *acceptance, previous *tips.Tip, delta *manifest.Delta) (_ blockdiff.Hashes, digest [sha256.Size]byte, err error) {
 	if previous.SizeBytes > 0 && previous.Blocks == nil {
-		if previous.Hashes, err = s.hashStoredContent(a.ctx, previous.ID); err != nil {
+		if previous.Hashes, err = s.hashStoredContent(a.Context, previous.ID); err != nil {
 			return blockdiff.Hashes{}, digest, errors.Join(errNoDelta, err)
 		}
 	}
 	c := blockdiff.NewComparison(previous.Hashes)
 	if delta.Kind == manifest.DeltaVersion {
-		digest, err = a.hashPrefix(a.info.Size(), c)
+		digest, err = a.HashPrefix(a.Info.Size(), c)
 	} else {
-		err = a.copyRange(c, 0, a.info.Size())
+		err = a.CopyRange(c, 0, a.Info.Size())
 	}
 	if err != nil {
 		return blockdiff.Hashes{}, digest, err
@@ -228,9 +229,9 @@ func (s *Station) compareInput(a *acceptance, previous *tips.Tip, delta *manifes
 	c.FinishBlock()
 	c.DescribeChanges(delta)
 	switch referencedBytes := delta.CountReferencedBytes(); {
-	case !previous.IsContinuedBy(vfs.GetStamp(a.info).Inode, c, delta):
+	case !previous.IsContinuedBy(vfs.GetStamp(a.Info).Inode, c, delta):
 		err = errUnrelated
-	case referencedBytes == a.info.Size():
+	case referencedBytes == a.Info.Size():
 		err = a.describeUnchanged(delta)
 	}
 	return c.Current, digest, err
@@ -238,22 +239,22 @@ func (s *Station) compareInput(a *acceptance, previous *tips.Tip, delta *manifes
 
 // describeUnchanged leaves a few bytes to the payload, because an empty one would tell a relay that nothing has changed.
 func (a *acceptance) describeUnchanged(delta *manifest.Delta) error {
-	delta.KnownBytes, delta.Checksum = max(a.info.Size()-1-rand.Int64N(maxPaddingBytes), 1), 0
-	return a.copyRange((*manifest.ChecksumWriter)(&delta.Checksum), 0, delta.KnownBytes)
+	delta.KnownBytes, delta.Checksum = max(a.Info.Size()-1-rand.Int64N(maxPaddingBytes), 1), 0
+	return a.CopyRange((*manifest.ChecksumWriter)(&delta.Checksum), 0, delta.KnownBytes)
 }
 
 // storeRepeat stores an input of which only the time has changed, as happens to a whole FAT card with summer time.
 // It relies on the delivered file, which the base has not said it keeps, so the version counts as exposed.
 func (s *Station) storeRepeat(a *acceptance) (*source, error) {
-	isEligible := a.latest.SizeBytes == a.info.Size() && !a.IsUnfinished && !a.PredatesStore && !a.latest.IsInquiry && a.Priority != manifest.PriorityUrgent
-	if !isEligible || !s.mayFit(a, a.info.Size()) || !s.claimTip(a, a.latest.ID) {
+	isEligible := a.latest.SizeBytes == a.Info.Size() && !a.IsUnfinished && !a.PredatesStore && !a.latest.IsInquiry && a.Priority != manifest.PriorityUrgent
+	if !isEligible || !s.mayFit(a, a.Info.Size()) || !s.claimTip(a, a.latest.ID) {
 		return nil, errNoDelta
 	}
 	defer s.releaseTip(a.latest.ID)
-	if isEqual, err := a.matchPrefix(&a.latest); err != nil || !isEqual {
+	if isEqual, err := matchPrefix(a.Input, &a.latest); err != nil || !isEqual {
 		return nil, cmp.Or(err, errNoDelta)
 	}
-	prefix, err := s.storePrefix(a, a.latest.ID, a.info.Size())
+	prefix, err := s.storePrefix(a, a.latest.ID, a.Info.Size())
 	if err != nil || prefix.SizeBytes < minDeltaBytes {
 		return nil, cmp.Or(err, errNoDelta)
 	}
@@ -261,7 +262,7 @@ func (s *Station) storeRepeat(a *acceptance) (*source, error) {
 	if err := a.describeUnchanged(delta); err != nil {
 		return nil, err
 	}
-	literals := a.deriveAcceptance(delta.ListLiterals(a.info.Size())...)
+	literals := a.deriveAcceptance(delta.ListLiterals(a.Info.Size())...)
 	literals.delta, literals.contentDigest, literals.replacementBytes = delta, a.latest.SHA256, prefix.SizeBytes
 	return s.storeFile(literals)
 }
@@ -296,13 +297,13 @@ func (s *Station) issueBasisID() manifest.FileID {
 // storeInquiry describes the input without copying it, because an archive may be larger than the store.
 func (s *Station) storeInquiry(a *acceptance) (*source, error) {
 	var checksum manifest.ChecksumWriter
-	digest, err := a.hashPrefix(a.info.Size(), &checksum)
+	digest, err := a.HashPrefix(a.Info.Size(), &checksum)
 	if err != nil {
 		return nil, err
 	}
 	inquiry := a.deriveAcceptance()
-	inquiry.delta = &manifest.Delta{Kind: manifest.DeltaInquiry, Basis: s.issueBasisID(), KnownBytes: a.info.Size(), Checksum: uint32(checksum)}
-	inquiry.delta.ChangedAt = max(fleet.ConvertTime(fleet.ClampTime(vfs.GetStamp(a.info).ChangeTime)), 0)
+	inquiry.delta = &manifest.Delta{Kind: manifest.DeltaInquiry, Basis: s.issueBasisID(), KnownBytes: a.Info.Size(), Checksum: uint32(checksum)}
+	inquiry.delta.ChangedAt = max(fleet.ConvertTime(fleet.ClampTime(vfs.GetStamp(a.Info).ChangeTime)), 0)
 	inquiry.contentDigest = digest
 	if a.latest.SHA256 == digest {
 		inquiry.delta.Previous = a.latest.ID
@@ -314,8 +315,8 @@ func (s *Station) storeInquiry(a *acceptance) (*source, error) {
 func (a *acceptance) deriveAcceptance(extents ...manifest.Extent) *acceptance {
 	var content segmentReader
 	for _, extent := range extents {
-		content.appendSegment(a.file, extent)
+		content.appendSegment(a.File, extent)
 	}
-	in := newDerivedInput(a.ctx, a.Request, &content, content.sizeBytes, a.info.ModTime())
-	return &acceptance{input: in, latest: a.latest, sparesCopies: a.sparesCopies, checkContent: func([sha256.Size]byte) error { return a.finishReading() }}
+	in := ingest.NewDerivedInput(a.Context, a.Request, &content, content.sizeBytes, a.Info.ModTime())
+	return &acceptance{Input: in, latest: a.latest, sparesCopies: a.sparesCopies, checkContent: func([sha256.Size]byte) error { return a.FinishReading() }}
 }

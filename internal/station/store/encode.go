@@ -14,7 +14,7 @@ import (
 
 // encodeInput writes the payload of the input to destination, and gives the file its ID and manifest.
 func (s *Station) encodeInput(a *acceptance, destination io.Writer) (src *source, err error) {
-	hasher := manifest.NewHasher(s.chooseHeader(a, a.info.Size()))
+	hasher := manifest.NewHasher(s.chooseHeader(a, a.Info.Size()))
 	destination = &quotaWriter{station: s, acceptance: a, destination: destination}
 	var checksum manifest.ChecksumWriter
 	if a.delta.IsSpliced() {
@@ -63,12 +63,12 @@ func (s *Station) admitInput(a *acceptance) error {
 				return err
 			}
 		}
-		a.releaseProcessor()
+		a.ReleaseProcessor()
 		select {
 		case <-released:
 		case <-timeout:
-		case <-a.ctx.Done():
-			return a.ctx.Err()
+		case <-a.Context.Done():
+			return a.Context.Err()
 		}
 	}
 }
@@ -76,7 +76,7 @@ func (s *Station) admitInput(a *acceptance) error {
 func (s *Station) chooseAdmissionDelay(a *acceptance) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	requiredBytes := s.reservedBytes + a.info.Size()
+	requiredBytes := s.reservedBytes + a.Info.Size()
 	switch {
 	case a.Priority == manifest.PriorityUrgent:
 		return 0
@@ -114,10 +114,10 @@ func (s *Station) reserveWholeSize(a *acceptance) (isWhole bool, err error) {
 		return false, err
 	}
 	s.mutex.Lock()
-	otherBytes := s.reservedBytes + s.countClaimedBytes(a.input)
+	otherBytes := s.reservedBytes + s.countClaimedBytes(a.Input)
 	availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+otherBytes) - s.copies.sizeBytes
 	s.mutex.Unlock()
-	if a.reservedBytes = a.info.Size(); a.lost != nil {
+	if a.reservedBytes = a.Info.Size(); a.lost != nil {
 		a.reservedBytes = a.lost.SizeBytes
 	} else if a.reservedBytes > availableBytes || spool.EstimateFileBytes(otherBytes+a.reservedBytes) > spareBytes {
 		return false, nil
@@ -140,15 +140,15 @@ func (s *Station) estimatePayloadBytes(a *acceptance) (sizeBytes int64, err erro
 	s.mutex.Lock()
 	w := s.waiters.byPriority[a.Priority]
 	s.mutex.Unlock()
-	switch sizeBytes = a.info.Size(); {
+	switch sizeBytes = a.Info.Size(); {
 	case a.lost != nil:
 		return a.lost.SizeBytes, nil
 	case a.isReissue: // it may exceed the quota
 		return sizeBytes, nil
-	case w != nil && w.path == a.Path && w.modTime.Equal(a.info.ModTime()): // an earlier attempt knows best
+	case w != nil && w.path == a.Path && w.modTime.Equal(a.Info.ModTime()): // an earlier attempt knows best
 		return min(sizeBytes, w.sizeBytes), nil
 	}
-	sizeBytes, err = s.codec.EstimatePayloadBytes(a.file, sizeBytes)
+	sizeBytes, err = s.codec.EstimatePayloadBytes(a.File, sizeBytes)
 	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
 		return 0, ErrChanged
 	}
@@ -168,7 +168,7 @@ func (w *quotaWriter) Write(chunk []byte) (int, error) {
 	w.payloadBytes += int64(len(chunk))
 	w.chunkCount++
 	if w.payloadBytes > w.acceptance.reservedBytes {
-		remainingBytes := max(w.acceptance.info.Size()-w.chunkCount*compression.ChunkBytes, 0)
+		remainingBytes := max(w.acceptance.Info.Size()-w.chunkCount*compression.ChunkBytes, 0)
 		projectedBytes := w.payloadBytes + remainingBytes/compression.ChunkBytes*(w.payloadBytes/w.chunkCount)
 		if err := w.station.extendReservation(w.acceptance, projectedBytes); err != nil {
 			return 0, err
@@ -183,7 +183,7 @@ func (s *Station) extendReservation(a *acceptance, totalBytes int64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
-		s.updateWaiter(a.input, totalBytes, sparedBytes, errors.Is(err, piece.ErrQuotaExceeded))
+		s.updateWaiter(a.Input, totalBytes, sparedBytes, errors.Is(err, piece.ErrQuotaExceeded))
 		return err
 	}
 	releaseEarlier := a.releaseSpace

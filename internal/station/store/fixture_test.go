@@ -283,16 +283,13 @@ func acceptTogether(s *Station, paths []string) ([]Result, []error) {
 	var group sync.WaitGroup
 	for i, path := range paths {
 		ctx, cancel := context.WithCancel(context.Background())
+		queuedCount := s.commits.CountQueued()
 		group.Go(func() {
 			defer cancel()
 			results[i], errs[i] = s.Accept(ctx, newRequest(path))
 		})
-		for hasJoined := false; !hasJoined && ctx.Err() == nil; time.Sleep(10 * time.Microsecond) {
-			s.batchMutex.Lock()
-			for _, b := range s.openBatches {
-				hasJoined = hasJoined || b.payloads[len(b.payloads)-1].source.secret.Path == path
-			}
-			s.batchMutex.Unlock()
+		for s.commits.CountQueued() == queuedCount && ctx.Err() == nil {
+			time.Sleep(10 * time.Microsecond)
 		}
 	}
 	for range maxConcurrentBatches {
@@ -319,11 +316,11 @@ func (f *fixture) runIdleMaintenance(callCount int) {
 
 // listPayloadFiles returns the paths and the total size of the store's files that end in suffix.
 func (f *fixture) listPayloadFiles(suffix string) (paths []string, sizeBytes int64) {
-	entries, err := f.memory.ReadDir(f.getSpoolPath(""))
+	entries, err := f.memory.ReadDir(f.spoolDirectory.GetPath(""))
 	requireNoError(f.t, err)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && strings.HasSuffix(entry.Name(), suffix) {
-			paths, sizeBytes = append(paths, f.getSpoolPath(entry.Name())), sizeBytes+info.Size()
+			paths, sizeBytes = append(paths, f.spoolDirectory.GetPath(entry.Name())), sizeBytes+info.Size()
 		}
 	}
 	return paths, sizeBytes

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"courier/internal/station/store/ingest"
 	"courier/internal/storage/vfs"
 )
 
@@ -178,11 +179,11 @@ func TestLargeFileThatIsRewrittenDuringEveryReadIsNotAccepted(t *testing.T) {
 func TestFileWithoutAWriterIsReadOnce(t *testing.T) {
 	memory, request := vfs.NewMemory(), Request{SourcePath: "/a"}
 	requireNoError(t, vfs.WriteFileAtomic(memory, request.SourcePath, []byte("content"), 0o600))
-	in, err := openInput(t.Context(), memory, request)
+	in, err := ingest.OpenInput(t.Context(), memory, request)
 	requireNoError(t, err)
-	requireNoError(t, in.useUnchanged(func(used *input) error {
+	requireNoError(t, in.UseUnchanged(func(used *ingest.Input) error {
 		if used != in {
-			t.Errorf("the input is a %T, expected the source itself", used.file)
+			t.Errorf("the input is a %T, expected the source itself", used.File)
 		}
 		return nil
 	}))

@@ -7,6 +7,7 @@ import (
 
 	"courier/internal/format/manifest"
 	"courier/internal/station/store/effort"
+	"courier/internal/station/store/ingest"
 )
 
 // An improvement compresses a version that was accepted with less effort. The result is a replacement, which has a new ID of
@@ -93,7 +94,7 @@ func (s *Station) improvePayload(ctx context.Context, entry effort.Entry, isLigh
 	if old == nil || !isUnoffered || s.isBaseOutdated() {
 		return nil, nil
 	}
-	unlockPath, err := s.lockPath(ctx, old.secret.Path)
+	unlockPath, err := s.lockedPaths.Lock(ctx, old.secret.Path)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +140,7 @@ func (s *Station) storeImprovement(ctx context.Context, a *acceptance, id manife
 	defer content.closeFiles()
 	file := old.describeFile()
 	request := Request{SourcePath: file.GetSourcePath(), Path: file.Path, Priority: old.Priority, LossTolerance: old.LossTolerance}
-	a.input, a.replaced = newDerivedInput(ctx, request, content, content.sizeBytes, old.secret.ModTime), old
+	a.Input, a.replaced = ingest.NewDerivedInput(ctx, request, content, content.sizeBytes, old.secret.ModTime), old
 	a.checkContent = func(digest [sha256.Size]byte) error {
 		if a.encoded.PayloadBytes > old.SizeBytes-old.SizeBytes/minImprovementDivisor {
 			return errNoImprovement
@@ -162,7 +163,7 @@ func (s *Station) removeImproved(id manifest.FileID) {
 	isRemoved := old != nil && old.status == statusRetained && s.findSource(old.getFileID()) != old
 	if isRemoved {
 		s.removeSource(old)
-		s.appendIndexRecord(old.spool)
+		s.index.UpdateFile(old.spool.name, old.spool.describeDirectory())
 	}
 	s.mutex.Unlock()
 	if isRemoved {

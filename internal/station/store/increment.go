@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"courier/internal/format/manifest"
+	"courier/internal/station/store/ingest"
 	"courier/internal/station/store/snapshot"
 	"courier/internal/station/store/tips"
 )
@@ -37,14 +38,14 @@ func (s *Station) NoteContactStart() { s.contactStartedAt.Store(new(s.options.No
 // the base show the file so far. It accepts no version. It does nothing if the file has not changed, if its
 // next increment is not due, or if the station is half full.
 func (s *Station) AcceptIncrement(ctx context.Context, request Request) error {
-	request.IsGrowing, request.isIncrement = true, true
+	request.IsGrowing, request.IsIncrement = true, true
 	fileSystem := cmp.Or(request.FS, s.options.FS)
 	info, err := fileSystem.Stat(request.SourcePath)
 	if err == nil {
 		info = snapshot.GetState(fileSystem, request.SourcePath).AdjustInfo(info)
 	}
 	if usage := s.GetUsage(); err == nil && usage.UsedBytes <= usage.QuotaBytes/2 && s.isIncrementDue(request.Path, info) && !s.isBaseOutdated() {
-		err = s.useInput(ctx, request, func(in *input) error { return s.storeIncrement(&acceptance{input: in, sparesCopies: true}) })
+		err = s.useInput(ctx, request, func(in *ingest.Input) error { return s.storeIncrement(&acceptance{Input: in, sparesCopies: true}) })
 	}
 	if err != nil && !isDeltaRefused(err) && !errors.Is(err, ErrChanged) {
 		return fmt.Errorf("store an increment of %q: %w", request.Path, err)
@@ -78,7 +79,7 @@ func (s *Station) isIncrementDue(path string, info fs.FileInfo) bool {
 
 func (s *Station) storeIncrement(a *acceptance) error {
 	latest, err := s.GetLatest(a.Path)
-	if err != nil || a.info.Size() == 0 || latest != nil && latest.MatchesAttributes(a.info) {
+	if err != nil || a.Info.Size() == 0 || latest != nil && latest.MatchesAttributes(a.Info) {
 		return err
 	}
 	if latest != nil {
@@ -92,7 +93,7 @@ func (s *Station) storeIncrement(a *acceptance) error {
 	}
 	// A source that is rewritten again and again, or that the base has no room for, would travel whole each time.
 	var first tips.Tip
-	if old := a.pathTip; old != nil && old.SizeBytes <= a.info.Size() {
+	if old := a.pathTip; old != nil && old.SizeBytes <= a.Info.Size() {
 		if s.options.IsDelivered(old.ID) { // Only a chain that did not arrive doubles the delay.
 			old.RestartCount = min(old.RestartCount, 1)
 		}

@@ -157,7 +157,7 @@ func (s *Station) removeSource(src *source) {
 		delete(s.newestSources, src.secret.Path)
 	}
 	s.totals.countSource(src, -1)
-	s.obsoleteIndexFiles++
+	s.index.AddObsolete(1)
 	file := src.spool
 	file.sources = slices.DeleteFunc(file.sources, func(other *source) bool { return other == src })
 	if len(file.sources) > 0 {
@@ -351,16 +351,17 @@ func (s *Station) removeObsoleteSpools() error {
 	if s.history.Sync() != nil {
 		s.mutex.Lock()
 		names = slices.DeleteFunc(names, func(name string) bool {
-			if s.unindexedSpools[name] {
+			isUnindexed := s.index.IsUnsynced(name)
+			if isUnindexed {
 				s.obsoleteSpools = append(s.obsoleteSpools, name)
 			}
-			return s.unindexedSpools[name]
+			return isUnindexed
 		})
 		s.mutex.Unlock()
 	}
 	var lastErr error
 	for _, name := range names {
-		if err := vfs.RemoveIfExists(s.options.FS, s.getSpoolPath(name)); err != nil {
+		if err := s.spoolDirectory.RemoveFile(name); err != nil {
 			lastErr = fmt.Errorf("free the space of settled files: %w", err)
 			s.mutex.Lock()
 			s.obsoleteSpools = append(s.obsoleteSpools, name)
@@ -383,7 +384,7 @@ func (s *Station) handleReadError(src *source, err error) error {
 		src.loss = &loss{reason: err.Error(), isPermanent: isDamaged}
 		s.indexLoss(src)
 		if isDamaged {
-			s.appendIndexRecord(src.spool)
+			s.index.UpdateFile(src.spool.name, src.spool.describeDirectory())
 			s.salvageRequests.Notify()
 		}
 		s.options.Observer.RemoveSource(src.ID)

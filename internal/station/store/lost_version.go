@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+
+	"courier/internal/station/store/ingest"
 )
 
 // restoreOlderVersions restores the lost versions that a later one of their path has superseded, if their source still
@@ -45,7 +47,7 @@ func (s *Station) restoreOlderVersions(ctx context.Context) (hasWorkLeft bool) {
 func (s *Station) restoreFromSource(ctx context.Context, old *source) error {
 	file := old.describeFile()
 	request := Request{FS: s.options.SourceFS, SourcePath: file.GetSourcePath(), Path: file.Path, Priority: old.Priority, LossTolerance: old.LossTolerance}
-	unlockPath, err := s.lockPath(ctx, file.Path)
+	unlockPath, err := s.lockedPaths.Lock(ctx, file.Path)
 	if err != nil {
 		return err
 	}
@@ -59,8 +61,8 @@ func (s *Station) restoreFromSource(ctx context.Context, old *source) error {
 	if old.secret.Delta != nil {
 		return s.replaceFromSource(ctx, request, old)
 	}
-	return s.useAcceptedContent(ctx, request, func(in *input) error {
-		a := &acceptance{input: newDerivedInput(ctx, request, in.file, old.getContentBytes(), old.secret.ModTime), lost: old}
+	return s.inputs.UseAcceptedContent(ctx, request, func(in *ingest.Input) error {
+		a := &acceptance{Input: ingest.NewDerivedInput(ctx, request, in.File, old.getContentBytes(), old.secret.ModTime), lost: old}
 		a.checkContent = func(digest [sha256.Size]byte) error {
 			if a.encoded.Encoding != old.secret.Encoding || a.encoded.PayloadBytes != old.SizeBytes {
 				return errContentDiffers

@@ -61,7 +61,7 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 	_, err := s.measureSpareDisk()
 	s.producer.Maintain()
 	err = errors.Join(err, s.removeObsoleteSpools(), s.releaseMembers(), s.history.Maintain(), s.syncRecords(), s.backlog.Maintain(s.syncRecords))
-	err = errors.Join(err, s.saveHookRecord(), s.removeLegacyBasisFiles())
+	err = errors.Join(err, s.archival.Save(), s.removeLegacyBasisFiles())
 	if !isIdle || s.improvements.IsRunning() {
 		s.idleCallCount.Store(0)
 	} else if s.idleCallCount.Add(1) >= minIdleCalls {
@@ -71,7 +71,7 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 	return errors.Join(err, s.compactIndex())
 }
 
-func (s *Station) syncRecords() error { return errors.Join(s.history.Sync(), s.syncIndex()) }
+func (s *Station) syncRecords() error { return errors.Join(s.history.Sync(), s.index.Sync()) }
 
 // retryLostSources offers the sources again whose spool file was unreadable and now exists. If one
 // is still unreadable, the next read withdraws it again.
@@ -82,7 +82,7 @@ func (s *Station) retryLostSources() {
 		if src.loss == nil || src.loss.isPermanent {
 			continue
 		}
-		if _, err := s.options.FS.Stat(s.getSpoolPath(src.spool.name)); err == nil {
+		if _, err := s.options.FS.Stat(s.spoolDirectory.GetPath(src.spool.name)); err == nil {
 			src.loss = nil
 			s.indexLoss(src)
 			if src.isOffered() {

@@ -32,7 +32,7 @@ func (s *Station) AcceptMarker(ctx context.Context, request Request, members cus
 	}
 	// The order is that in which a file moves, so none is missed.
 	live := s.StartListing(history.Filter{}).listed.Union(s.options.GetSettlement().Delivered)
-	if request.dataSet, err = dataset.Encode(request.Path, members, live); err != nil {
+	if request.DataSet, err = dataset.Encode(request.Path, members, live); err != nil {
 		return Result{}, err
 	}
 	request.PredatesStore = false // The base must wait for the answers about the members.
@@ -41,9 +41,9 @@ func (s *Station) AcceptMarker(ctx context.Context, request Request, members cus
 
 // compareDataSet precedes the comparison of the contents. Only Again turns an unchanged marker into an ordinary file.
 func (a *acceptance) compareDataSet() {
-	if a.dataSet == "" && !a.Again && a.latest.MatchesAttributes(a.info) {
-		a.dataSet = a.latest.DataSet
-	} else if a.dataSet != "" && a.dataSet != a.latest.DataSet {
+	if a.DataSet == "" && !a.Again && a.latest.MatchesAttributes(a.Info) {
+		a.DataSet = a.latest.DataSet
+	} else if a.DataSet != "" && a.DataSet != a.latest.DataSet {
 		a.Again = true // The base would drop an identical file.
 	}
 }

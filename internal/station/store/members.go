@@ -12,12 +12,10 @@ import (
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/scheduler/bundling"
-	"courier/internal/station/spool"
 	"courier/internal/station/store/backlog"
 	"courier/internal/station/store/directory"
 	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
-	"courier/internal/storage/vfs"
 )
 
 // This file connects the store, which has a source in memory for each file that travels alone, to its [backlog.Backlog].
@@ -107,7 +105,7 @@ func (s *Station) WatchMembers() concurrency.Signal { return s.members.added }
 // isMember reports whether the input is stored without a manifest, to travel in a bundle.
 func (s *Station) isMember(a *acceptance) bool {
 	isPlainVersion := a.delta == nil && a.lost == nil && a.replaced == nil && a.prefixID == manifest.FileID{} && a.ResendOf == manifest.FileID{} && !a.IsUnfinished
-	return isPlainVersion && a.dataSet == "" && s.admitsMember(a.Priority, a.info.Size())
+	return isPlainVersion && a.DataSet == "" && s.admitsMember(a.Priority, a.Info.Size())
 }
 
 // admitsMember is isMember for a plain version.
@@ -184,16 +182,6 @@ func (s *Station) addMemberTotals(change backlog.Totals) {
 // backlogStore is the store as its backlog sees it.
 type backlogStore struct{ *Station }
 
-func (s backlogStore) OpenSpool(name string) (*spool.Reader, error) { return s.openSpool(name) }
-
-func (s backlogStore) CreateSpool(suffix string) (string, *spool.Writer, error) {
-	return s.createSpoolFile(suffix)
-}
-
-func (s backlogStore) RemoveSpool(name string) error {
-	return vfs.RemoveIfExists(s.options.FS, s.getSpoolPath(name))
-}
-
 func (s backlogStore) AddTotals(change backlog.Totals) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -201,10 +189,10 @@ func (s backlogStore) AddTotals(change backlog.Totals) {
 }
 
 func (s backlogStore) ReportUnreadable(name string) {
-	s.options.Logger.Error("spool file is unreadable and is kept", "spool", s.getSpoolPath(name))
+	s.options.Logger.Error("spool file is unreadable and is kept", "spool", s.spoolDirectory.GetPath(name))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unreadableSpools = append(slices.Clip(s.unreadableSpools), s.getSpoolPath(name))
+	s.unreadableSpools = append(slices.Clip(s.unreadableSpools), s.spoolDirectory.GetPath(name))
 }
 
 func (s backlogStore) OfferBundle(header manifest.Header) {
@@ -222,7 +210,7 @@ func (s backlogStore) TakeOver(name string, described directory.Directory, chang
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.addMemberTotals(change)
-	s.indexNewSpool(file)
+	s.index.AddFile(file.name, file.describeDirectory())
 	if s.members.loading != nil {
 		s.members.loading[name] = file
 		return
@@ -243,7 +231,7 @@ func (s *Station) openBacklog() (err error) {
 	s.backlog, err = backlog.Open(backlog.Options{
 		FS: s.options.FS, TablePath: s.getPath(tableFileName), Logger: s.options.Logger, Now: s.options.Now,
 		Self: s.options.Self, Epoch: s.epoch, Signer: s.options.Signer, BaseKey: s.options.BaseKey, MinPieceBytes: s.options.MinPieceBytes,
-		Store: backlogStore{s}, History: s.history,
+		Store: backlogStore{s}, Spools: s.spoolDirectory, History: s.history,
 	})
 	return err
 }
@@ -268,7 +256,7 @@ func (s *Station) recoverBacklog(files map[string]*spoolFile, names spoolNames) 
 		IsTakenOver: func(name string) bool { return files[name] != nil },
 	})
 	s.members.loading = nil
-	s.noteSpoolName(s.backlog.GetHighestFileName())
+	s.spoolDirectory.NoteName(s.backlog.GetHighestFileName())
 	for _, batch := range s.backlog.ListPendingBatches() {
 		s.intake.AddBytes(batch.AcceptedAt, batch.PendingBytes, batch.Priority)
 	}

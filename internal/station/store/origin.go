@@ -12,16 +12,16 @@ import (
 // FindVersion hashes the source of request, and returns the newest version of its path that has the same content and
 // modification time. No index has the expired versions, so without a match the result is an expired file with no ID.
 func (s *Station) FindVersion(ctx context.Context, request Request) (*File, error) {
-	in, err := s.openAcceptedContent(ctx, request)
+	in, err := s.inputs.OpenAcceptedContent(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	defer in.file.Close()
-	digest, err := in.hashPrefix(in.info.Size())
-	if err := errors.Join(err, in.finishReading()); err != nil {
+	defer in.File.Close()
+	digest, err := in.HashPrefix(in.Info.Size())
+	if err := errors.Join(err, in.FinishReading()); err != nil {
 		return nil, err
 	}
-	found := &File{State: fleet.FileExpired, Entry: history.Entry{Path: request.Path, SizeBytes: in.info.Size(), ModTime: in.info.ModTime(), SHA256: digest}}
+	found := &File{State: fleet.FileExpired, Entry: history.Entry{Path: request.Path, SizeBytes: in.Info.Size(), ModTime: in.Info.ModTime(), SHA256: digest}}
 	versions, err := s.listPendingCopies(found)
 	if err != nil {
 		return nil, err

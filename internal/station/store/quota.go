@@ -9,6 +9,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/station/spool"
+	"courier/internal/station/store/ingest"
 )
 
 const (
@@ -69,7 +70,7 @@ func (s *Station) estimateSpareDisk(a *acceptance) (int64, error) {
 	s.mutex.Lock()
 	isInBurst := s.committingCount > 0
 	s.mutex.Unlock()
-	if s.spareReuseCount++; isInBurst && s.spareReuseCount <= maxReuseCount && spareBytes >= minSpareBytes && a.info.Size() <= maxShortInputBytes {
+	if s.spareReuseCount++; isInBurst && s.spareReuseCount <= maxReuseCount && spareBytes >= minSpareBytes && a.Info.Size() <= ingest.MaxShortInputBytes {
 		return spareBytes, nil
 	}
 	s.spareReuseCount = 0
@@ -82,7 +83,7 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 	sparedBytes := s.countSparedBytes(a)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	claimedBytes := s.countClaimedBytes(a.input)
+	claimedBytes := s.countClaimedBytes(a.Input)
 	otherBytes := s.reservedBytes + claimedBytes
 	var ownBytes int64
 	if a.releaseSpace != nil { // The call extends a reservation.
@@ -118,7 +119,7 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 		err = s.checkDiskSpace(sizeBytes, otherDiskBytes, !a.sparesCopies, needsQuota)
 		s.mutex.Lock()
 	}
-	s.updateWaiter(a.input, sizeBytes, sparedBytes, errors.Is(err, piece.ErrQuotaExceeded))
+	s.updateWaiter(a.Input, sizeBytes, sparedBytes, errors.Is(err, piece.ErrQuotaExceeded))
 	if err == nil {
 		s.deltas.replacementBytes = max(s.deltas.replacementBytes, a.replacementBytes)
 		return release, nil
@@ -155,13 +156,13 @@ func (s *Station) mayExceedQuotaBeside(reservedBytes int64) bool {
 // mayFit estimates whether sizeBytes of the input find room, so that a full station does not read a file at every scan.
 func (s *Station) mayFit(a *acceptance, sizeBytes int64) bool {
 	s.mutex.Lock()
-	availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+s.reservedBytes+s.countClaimedBytes(a.input))
+	availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+s.reservedBytes+s.countClaimedBytes(a.Input))
 	availableBytes = min(availableBytes, s.spareDiskBytes.Load()+s.countReclaimableBytes()-s.deltas.replacementBytes)
 	s.mutex.Unlock()
 	if sizeBytes < availableBytes {
 		return true
 	}
-	payloadBytes, err := s.codec.EstimatePayloadBytes(a.file, sizeBytes)
+	payloadBytes, err := s.codec.EstimatePayloadBytes(a.File, sizeBytes)
 	return err == nil && payloadBytes < availableBytes
 }
 

@@ -22,7 +22,7 @@ func (s *Station) openSource(id manifest.FileID) (*sourceReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := s.openSpool(src.spool.name)
+	content, err := s.spoolDirectory.OpenFile(src.spool.name)
 	if err != nil {
 		if current, _ := s.getSource(id); current != src { // compacted or settled meanwhile
 			return s.openSource(id)
@@ -73,7 +73,7 @@ func (r *sourceReader) Close() error { return r.content.Close() }
 func (s *Station) newProducer() *production.Producer {
 	return production.New(production.Options{
 		Memory: s.memory.contacts,
-		FS:     s.options.FS, StateDirectory: s.options.Directory, CacheDirectory: s.getSpoolPath(""),
+		FS:     s.options.FS, StateDirectory: s.options.Directory, CacheDirectory: s.spoolDirectory.GetPath(""),
 		Logger: s.options.Logger, Signer: s.options.Signer, MeasureCacheRoom: s.measureCacheRoom,
 		OpenPayload: func(id manifest.FileID) (production.Payload, error) {
 			if id.IsBundle() {

@@ -36,11 +36,11 @@ func (c RecodingConditions) getModels() effort.Models {
 
 // compressInput writes the payload of the input to payload and its content to digest. It sets a.encoded and a.improvement.
 func (s *Station) compressInput(a *acceptance, payload, digest io.Writer) (err error) {
-	codec, sizeBytes := s.codec, a.info.Size()
+	codec, sizeBytes := s.codec, a.Info.Size()
 	var policy compression.RecodingPolicy
 	switch {
 	case a.lost != nil && a.lost.secret.Encoding.IsZero(): // The pieces on relays stay useful only if the payload is the same.
-		a.encoded, err = codec.Store(a.ctx, payload, digest, a, sizeBytes)
+		a.encoded, err = codec.Store(a.Context, payload, digest, a, sizeBytes)
 		return err
 	case a.lost != nil:
 		codec = codec.WithLightModel(a.lost.secret.Encoding.HasLightModel)
@@ -54,21 +54,21 @@ func (s *Station) compressInput(a *acceptance, payload, digest io.Writer) (err e
 	default:
 		return s.compressWithinBudget(a, payload, digest)
 	}
-	a.encoded, err = codec.Encode(a.ctx, payload, digest, a, sizeBytes, policy)
+	a.encoded, err = codec.Encode(a.Context, payload, digest, a, sizeBytes, policy)
 	return err
 }
 
 func (s *Station) compressWithinBudget(a *acceptance, payload, digest io.Writer) (err error) {
-	sizeBytes, mayDefer := a.info.Size(), s.mayDeferCompression(a)
+	sizeBytes, mayDefer := a.Info.Size(), s.mayDeferCompression(a)
 	refund, isAllowed := func(int64) {}, true
 	if mayDefer {
 		refund, isAllowed = s.budget.Spend(effort.Fast, sizeBytes, s.describeLinks(s.options.GetRecodingConditions()), true)
 	}
 	if isAllowed {
-		a.encoded, err = s.codec.Encode(a.ctx, payload, digest, a, sizeBytes, s.newRecodingPolicy(a, mayDefer))
+		a.encoded, err = s.codec.Encode(a.Context, payload, digest, a, sizeBytes, s.newRecodingPolicy(a, mayDefer))
 		refund(sizeBytes - a.encoded.CompressibleBytes)
 	} else {
-		a.encoded, err = s.codec.Store(a.ctx, payload, digest, a, sizeBytes)
+		a.encoded, err = s.codec.Store(a.Context, payload, digest, a, sizeBytes)
 	}
 	switch mayShrink := !isAllowed && a.encoded.CompressibleBytes > sizeBytes/minImprovementDivisor; {
 	case mayDefer && a.encoded.HasUnrecodedScans && (!mayShrink || s.getModels().Allows(effort.Recoding)):
@@ -92,7 +92,7 @@ func (s *Station) newRecodingPolicy(a *acceptance, mayDefer bool) compression.Re
 		if !conditions.getModels().AllowsFull || conditions.IsConnected && a.Priority == manifest.PriorityUrgent {
 			return false
 		}
-		if allowedBytes = a.info.Size(); !mayDefer {
+		if allowedBytes = a.Info.Size(); !mayDefer {
 			allowedBytes = min(allowedBytes, offset+compression.ChunkBytes)
 		}
 		_, isAllowed := s.budget.Spend(effort.Recoding, allowedBytes-offset, s.describeLinks(conditions), mayDefer)
@@ -104,7 +104,7 @@ func (s *Station) newRecodingPolicy(a *acceptance, mayDefer bool) compression.Re
 // compresses at once, so that uncompressed payloads do not make it refuse files.
 func (s *Station) mayDeferCompression(a *acceptance) bool {
 	isPlainVersion := a.delta == nil && a.replaced == nil && a.ResendOf == manifest.FileID{} && !a.IsUnfinished
-	if !isPlainVersion || a.Priority == manifest.PriorityUrgent || a.info.Size() < minDeferredBytes || a.reservedBytes < a.info.Size() ||
+	if !isPlainVersion || a.Priority == manifest.PriorityUrgent || a.Info.Size() < minDeferredBytes || a.reservedBytes < a.Info.Size() ||
 		s.isBaseOutdated() || s.countOptionalRoom() <= 0 {
 		return false
 	}
@@ -116,7 +116,7 @@ func (s *Station) mayDeferCompression(a *acceptance) bool {
 
 func (s *Station) describeLinks(conditions RecodingConditions) effort.Links {
 	contactAge := s.options.Now().Sub(*s.contactStartedAt.Load()).Abs()
-	return effort.Links{IsConnected: conditions.IsConnected, ContactAge: contactAge, SlowestRate: conditions.SlowestRate, DiskRate: s.writeMeter.GetRate()}
+	return effort.Links{IsConnected: conditions.IsConnected, ContactAge: contactAge, SlowestRate: conditions.SlowestRate, DiskRate: s.spoolDirectory.Meter.GetRate()}
 }
 
 func (s *Station) getModels() effort.Models {

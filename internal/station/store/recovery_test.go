@@ -59,8 +59,8 @@ func TestIndexIsRebuiltFromSpoolFiles(t *testing.T) {
 				requireNoError(t, checkRebuild(f.Station, result.ID, 0, generateContent(result.Path, 100)))
 			}
 			f.runIdleMaintenance(1)
-			if readCount := f.countSpoolReads(f.restartStation); readCount != 0 || f.isIndexDamaged {
-				t.Errorf("next start: %d spool reads, index damaged %t, expected a complete index", readCount, f.isIndexDamaged)
+			if readCount := f.countSpoolReads(f.restartStation); readCount != 0 || f.index.IsDamaged {
+				t.Errorf("next start: %d spool reads, index damaged %t, expected a complete index", readCount, f.index.IsDamaged)
 			}
 		})
 	}
@@ -68,7 +68,7 @@ func TestIndexIsRebuiltFromSpoolFiles(t *testing.T) {
 
 func TestUnreadableSpoolIsKeptAndReported(t *testing.T) {
 	f := newFixture(t)
-	path := f.getSpoolPath("000000000001-0000000000.spool")
+	path := f.spoolDirectory.GetPath("000000000001-0000000000.spool")
 	requireNoError(t, vfs.WriteFileAtomic(f.memory, path, generateContent("a", 5*spool.PageBytes), 0o600))
 	f.restartStation()
 	f.runIdleMaintenance(minIdleCalls)

@@ -104,7 +104,7 @@ func (src *source) getPosition() manifest.FileID { return cmp.Or(src.secret.Rese
 
 func (s *Station) reissueVersion(ctx context.Context, old *source) error {
 	file := old.describeFile()
-	unlockPath, err := s.lockPath(ctx, file.Path)
+	unlockPath, err := s.lockedPaths.Lock(ctx, file.Path)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/ingest"
 	"courier/internal/storage/vfs"
 )
 
@@ -36,7 +37,7 @@ func isContentLost(err error) bool {
 func (s *Station) replaceVersion(ctx context.Context, old *source) error {
 	file := old.describeFile()
 	request := Request{FS: s.options.SourceFS, SourcePath: file.GetSourcePath(), Path: file.Path, Priority: s.getReplacementPriority(old), LossTolerance: old.LossTolerance}
-	unlockPath, err := s.lockPath(ctx, file.Path)
+	unlockPath, err := s.lockedPaths.Lock(ctx, file.Path)
 	if err != nil {
 		return err
 	}
@@ -65,22 +66,22 @@ func (s *Station) replaceFromLayers(ctx context.Context, request Request, old *s
 		return err
 	}
 	defer content.closeFiles()
-	_, err = s.storeReplacement(newDerivedInput(ctx, request, content, content.sizeBytes, old.secret.ModTime), old)
+	_, err = s.storeReplacement(ingest.NewDerivedInput(ctx, request, content, content.sizeBytes, old.secret.ModTime), old)
 	return err
 }
 
 // replaceFromSource also accepts a source that has grown since.
 func (s *Station) replaceFromSource(ctx context.Context, request Request, old *source) error {
-	return s.useAcceptedContent(ctx, request, func(in *input) error {
-		request.Expected = in.info // freed space may be kept for it, as for a watched file
-		_, err := s.storeReplacement(newDerivedInput(ctx, request, in.file, old.getContentBytes(), old.secret.ModTime), old)
+	return s.inputs.UseAcceptedContent(ctx, request, func(in *ingest.Input) error {
+		request.Expected = in.Info // freed space may be kept for it, as for a watched file
+		_, err := s.storeReplacement(ingest.NewDerivedInput(ctx, request, in.File, old.getContentBytes(), old.secret.ModTime), old)
 		return err
 	})
 }
 
 // storeReplacement stores in as the whole content of the version that old carries.
-func (s *Station) storeReplacement(in *input, old *source) (*source, error) {
-	a := &acceptance{input: new(*in), replaced: old, contentDigest: old.secret.SHA256}
+func (s *Station) storeReplacement(in *ingest.Input, old *source) (*source, error) {
+	a := &acceptance{Input: new(*in), replaced: old, contentDigest: old.secret.SHA256}
 	a.Priority, a.LossTolerance = s.getReplacementPriority(old), old.LossTolerance
 	if delta := old.secret.Delta; delta != nil && delta.IsChained {
 		a.delta = &manifest.Delta{Kind: manifest.DeltaVersion, IsChained: true, Basis: delta.Basis}

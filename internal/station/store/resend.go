@@ -12,6 +12,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/ingest"
 	"courier/internal/storage/vfs"
 )
 
@@ -56,7 +57,7 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 	case !file.IsSettled():
 		return nil, ErrPending
 	}
-	unlockPath, err := s.lockPath(ctx, file.Path)
+	unlockPath, err := s.lockedPaths.Lock(ctx, file.Path)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +78,7 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 		in, err := s.openUnchangedSource(ctx, request, plan)
 		plan.isNewest = err == nil
 		if err == nil {
-			in.file.Close()
+			in.File.Close()
 		}
 	}
 	var src *source
@@ -268,7 +269,7 @@ func (s *Station) resendInPlace(ctx context.Context, request Request, plan *rese
 	} else if err != nil {
 		return nil, err
 	}
-	a := &acceptance{input: newDerivedInput(ctx, request, reader, plan.SizeBytes, plan.ModTime)}
+	a := &acceptance{Input: ingest.NewDerivedInput(ctx, request, reader, plan.SizeBytes, plan.ModTime)}
 	a.prepareResend(plan)
 	a.encoded.Encoding, a.encoded.PayloadBytes = kept.secret.Encoding, kept.SizeBytes
 	header, secret := s.identifyFile(a, kept.secret.SHA256)
@@ -286,11 +287,10 @@ func (s *Station) resendInPlace(ctx context.Context, request Request, plan *rese
 	}
 	extended := *kept.spool
 	extended.sources = append(slices.Clone(extended.sources), src)
-	_, err = s.index.Append(encodeIndexRecord(&extended))
-	if err = cmp.Or(err, s.index.Sync()); err != nil {
+	if err = s.index.CommitFile(extended.name, extended.describeDirectory()); err != nil {
 		return nil, err
 	}
-	s.obsoleteIndexFiles += len(kept.spool.sources)
+	s.index.AddObsolete(len(kept.spool.sources))
 	kept.spool.sources = extended.sources
 	s.addSource(src)
 	s.newestSources.addSources([]*source{src})
@@ -311,7 +311,7 @@ func (s *Station) resendFromSpool(ctx context.Context, a *acceptance, request Re
 		return nil, err
 	}
 	defer content.closeFiles()
-	a.input = newDerivedInput(ctx, request, content, content.sizeBytes, plan.ModTime)
+	a.Input = ingest.NewDerivedInput(ctx, request, content, content.sizeBytes, plan.ModTime)
 	return s.storeResend(a, plan)
 }
 
@@ -320,19 +320,19 @@ func (s *Station) resendFromSource(ctx context.Context, request Request, plan *r
 	if err != nil {
 		return nil, err
 	}
-	defer in.file.Close()
-	request.FS, request.Expected = s.options.SourceFS, in.info
-	return s.storeResend(&acceptance{input: newDerivedInput(ctx, request, in.file, plan.SizeBytes, plan.ModTime)}, plan)
+	defer in.File.Close()
+	request.FS, request.Expected = s.options.SourceFS, in.Info
+	return s.storeResend(&acceptance{Input: ingest.NewDerivedInput(ctx, request, in.File, plan.SizeBytes, plan.ModTime)}, plan)
 }
 
-func (s *Station) openUnchangedSource(ctx context.Context, request Request, plan *resendPlan) (*input, error) {
+func (s *Station) openUnchangedSource(ctx context.Context, request Request, plan *resendPlan) (*ingest.Input, error) {
 	request.FS = s.options.SourceFS
-	in, err := s.openAcceptedContent(ctx, request)
+	in, err := s.inputs.OpenAcceptedContent(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	if hasPrefix, err := in.matchPrefix(&plan.File); err != nil || !hasPrefix || in.info.Size() != plan.SizeBytes {
-		in.file.Close()
+	if hasPrefix, err := matchPrefix(in, &plan.File); err != nil || !hasPrefix || in.Info.Size() != plan.SizeBytes {
+		in.File.Close()
 		return nil, cmp.Or(err, fmt.Errorf("%q has changed since it was sent", request.SourcePath))
 	}
 	return in, nil
@@ -342,7 +342,7 @@ func (s *Station) openUnchangedSource(ctx context.Context, request Request, plan
 // [manifest.Secret.Again], so that the base never gives it the path.
 func (a *acceptance) prepareResend(plan *resendPlan) {
 	a.latest, a.sparesCopies = plan.File, plan.sparesCopies || a.isKeptCopy
-	a.IsUnfinished, a.dataSet = plan.IsUnfinished, plan.DataSet
+	a.IsUnfinished, a.DataSet = plan.IsUnfinished, plan.DataSet
 	a.Again = plan.isNewest
 	if !plan.isNewest {
 		a.version = plan.Version
@@ -358,21 +358,21 @@ func (s *Station) storeResend(a *acceptance, plan *resendPlan) (*source, error) 
 
 // MatchPrefix reports whether the source of request starts with the content of file.
 func MatchPrefix(ctx context.Context, fileSystem vfs.FS, request Request, file *File) (bool, error) {
-	in, err := openInput(ctx, fileSystem, request)
+	in, err := ingest.OpenInput(ctx, fileSystem, request)
 	if err != nil {
 		return false, err
 	}
-	defer in.file.Close()
-	return in.matchPrefix(file)
+	defer in.File.Close()
+	return matchPrefix(in, file)
 }
 
-func (in *input) matchPrefix(file *File) (bool, error) {
-	if in.info.Size() < file.SizeBytes {
+func matchPrefix(in *ingest.Input, file *File) (bool, error) {
+	if in.Info.Size() < file.SizeBytes {
 		return false, nil
 	}
-	digest, err := in.hashPrefix(file.SizeBytes)
+	digest, err := in.HashPrefix(file.SizeBytes)
 	if err != nil {
 		return false, err
 	}
-	return digest == file.SHA256, in.finishReading()
+	return digest == file.SHA256, in.FinishReading()
 }

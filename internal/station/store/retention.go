@@ -1,74 +1,31 @@
 package store
 
 import (
-	"errors"
-	"io/fs"
-	"path/filepath"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/station/store/retention"
 	"courier/internal/storage/history"
-	"courier/internal/storage/vfs"
 )
 
-// hookRecordFileName is an empty file. It exists once the base has had a delivery hook, which gossip can forget.
-const hookRecordFileName = "archival-required"
-
-// hookRecord is the state of that file.
-type hookRecord struct {
-	isRequired, isSaved atomic.Bool
-	saveMutex           sync.Mutex
-}
-
-func (s *Station) loadHookRecord() {
-	_, err := s.options.FS.Stat(filepath.Join(s.options.Directory, hookRecordFileName))
-	s.hook.isRequired.Store(!errors.Is(err, fs.ErrNotExist))
-	s.hook.isSaved.Store(s.hook.isRequired.Load())
-}
-
-func (s *Station) saveHookRecord() error {
-	s.hook.saveMutex.Lock()
-	defer s.hook.saveMutex.Unlock()
-	if !s.hook.isRequired.Load() || s.hook.isSaved.Load() {
-		return nil
-	}
-	err := vfs.WriteFileAtomic(s.options.FS, filepath.Join(s.options.Directory, hookRecordFileName), nil, 0o600)
-	s.hook.isSaved.Store(err == nil)
-	return err
-}
-
-// RequireArchival records that the base has had a delivery hook.
-func (s *Station) RequireArchival() {
-	s.hook.isRequired.Store(true)
-	_ = s.saveHookRecord() // Maintain retries and reports a failure.
-}
+// RequireArchival is [retention.Gate.RequireArchival].
+func (s *Station) RequireArchival() { s.archival.RequireArchival() }
 
 // getArchival returns the base's statement. Its IsRequired also covers the statements that the ledger has lost.
 func (s *Station) getArchival() custody.Archival {
 	if s.options.GetArchival == nil {
 		return custody.Archival{}
 	}
-	archival := s.options.GetArchival()
-	if archival.IsRequired {
-		s.hook.isRequired.Store(true)
-	}
-	archival.IsRequired = s.hook.isRequired.Load()
-	return archival
-}
-
-func isReleased(archival custody.Archival, id manifest.FileID) bool {
-	return archival.Archived.Contains(id) || archival.Exempt.Contains(id)
+	return s.archival.CompleteStatement(s.options.GetArchival())
 }
 
 // needsCopy reports whether the settled source src has a delivered version that no statement has released. A statement
 // releases the files that it lists, or every acked file if the base has never had a hook. It requires s.mutex.
 func (s *Station) needsCopy(archival custody.Archival, src *source) bool {
 	id := src.getFileID()
-	if s.options.GetArchival == nil || !id.IsFile() || isReleased(archival, id) {
+	if s.options.GetArchival == nil || !id.IsFile() || retention.IsReleased(archival, id) {
 		return false
 	}
 	mayHaveHook := archival.IsRequired || archival.Sequence == 0
@@ -77,7 +34,7 @@ func (s *Station) needsCopy(archival custody.Archival, src *source) bool {
 	}
 	// A ledger that has lost an ack may also have lost the statement that came with it.
 	return slices.ContainsFunc(s.listRecordedDeliveries(id), func(deliveredID manifest.FileID) bool {
-		return !isReleased(archival, deliveredID) && (mayHaveHook || !s.options.IsDelivered(deliveredID))
+		return !retention.IsReleased(archival, deliveredID) && (mayHaveHook || !s.options.IsDelivered(deliveredID))
 	})
 }
 

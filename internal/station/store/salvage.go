@@ -26,7 +26,7 @@ func (s *Station) runSalvage(ctx context.Context) {
 			case ctx.Err() != nil:
 				return
 			case err == nil:
-				s.repairedPageCount.Add(1 + src.SizeBytes/spool.PageBytes)
+				s.spoolDirectory.RepairedPageCount.Add(1 + src.SizeBytes/spool.PageBytes)
 				s.options.Logger.Warn("salvaged an intact file from a damaged spool file", "path", src.secret.Path, "file_id", src.ID)
 			case errors.Is(err, errPayloadDamaged), errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 				s.mutex.Lock()
@@ -58,7 +58,7 @@ func (s *Station) listSalvageCandidates() (sources []*source) {
 // salvageSource copies lost to a new spool file under its own ID. A first pass only hashes it, so that
 // a damaged payload costs no write.
 func (s *Station) salvageSource(ctx context.Context, lost *source) error {
-	reader, err := s.openSpool(lost.spool.name)
+	reader, err := s.spoolDirectory.OpenFile(lost.spool.name)
 	if err != nil {
 		return err
 	}

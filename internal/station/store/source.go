@@ -2,10 +2,6 @@ package store
 
 import (
 	"cmp"
-	"fmt"
-	"path/filepath"
-	"strconv"
-	"strings"
 	"time"
 	"unique"
 
@@ -108,41 +104,9 @@ type spoolFile struct {
 	sources      []*source // those in Station.sources
 }
 
-// createSpoolFile starts a file in the spool directory whose name sorts after all existing ones. The epoch keeps an
-// index record from ever describing a later file of the same name.
-func (s *Station) createSpoolFile(suffix string) (string, *spool.Writer, error) {
-	name := fmt.Sprintf("%012d-%s%s", s.spoolNumber.Add(1), s.epoch, suffix)
-	writer, err := spool.Create(s.options.FS, s.getSpoolPath(name))
-	if err == nil {
-		writer.SetMeter(&s.writeMeter)
-		writer.SetMemory(s.memory.segments)
-	}
-	return name, writer, err
-}
-
 func (s *Station) createSpool() (*spoolFile, *spool.Writer, error) {
-	name, writer, err := s.createSpoolFile(spoolSuffix)
+	name, writer, err := s.spoolDirectory.CreateFile(spoolSuffix)
 	return &spoolFile{name: name}, writer, err
-}
-
-// noteSpoolName makes later names sort after name.
-func (s *Station) noteSpoolName(name string) {
-	numberText, _, _ := strings.Cut(name, "-")
-	if number, err := strconv.ParseInt(numberText, 10, 64); err == nil {
-		s.spoolNumber.Store(max(number, s.spoolNumber.Load()))
-	}
-}
-
-func (s *Station) getSpoolPath(name string) string {
-	return filepath.Join(s.options.Directory, spoolDirectoryName, name)
-}
-
-func (s *Station) openSpool(name string) (*spool.Reader, error) {
-	return spool.Open(s.options.FS, s.getSpoolPath(name), func(path string, pageCount int, writeErr error) {
-		s.repairedPageCount.Add(int64(pageCount))
-		s.options.Logger.Warn("rebuilt damaged spool pages from parity",
-			"spool", path, "page_count", pageCount, "write_error", writeErr)
-	})
 }
 
 // describeEntry returns what the spool file and the index record of src.

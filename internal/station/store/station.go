@@ -16,7 +16,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,13 +29,17 @@ import (
 	"courier/internal/format/piece"
 	"courier/internal/station/spool"
 	"courier/internal/station/store/backlog"
+	"courier/internal/station/store/directory"
 	"courier/internal/station/store/effort"
+	"courier/internal/station/store/groupcommit"
+	"courier/internal/station/store/ingest"
 	"courier/internal/station/store/production"
 	"courier/internal/station/store/quota"
+	"courier/internal/station/store/retention"
+	"courier/internal/station/store/spoolindex"
 	"courier/internal/station/store/tips"
 	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
-	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
 )
 
@@ -98,78 +101,71 @@ type Options struct {
 type Station struct {
 	isUrgent atomic.Pointer[func(sourcePath string) bool] // see SetUrgencyCheck
 
-	options Options
-	epoch   fleet.Epoch
-	index   *recordlog.Log
-	history *history.History
-	backlog *backlog.Backlog
-	members memberTable
+	options        Options
+	epoch          fleet.Epoch
+	spoolDirectory *spool.Directory
+	index          *spoolindex.Index
+	archival       *retention.Gate
+	history        *history.History
+	backlog        *backlog.Backlog
+	members        memberTable
 
 	// Acceptance.
+	inputs *ingest.Opener
+	// lockedPaths serializes the acceptances of one path, so that versions are ordered and concurrent retries create one file.
+	lockedPaths   concurrency.KeyedMutex[string]
+	commits       *groupcommit.Queue[batchKey, payload]
 	codec         *compression.Codec
-	writeMeter    spool.WriteMeter
 	budget        *effort.Budget
 	improvements  *effort.Backlog
 	improvedPaths sync.Map // from a path that an improvement has locked to its context.CancelFunc
 	// currentKeyRuns has the epoch of each earlier run that is known to have had the key of this one.
-	currentKeyRuns    sync.Map
-	fileCount         atomic.Uint32 // IDs issued in this epoch
-	partCount         atomic.Uint32
-	improvementCount  atomic.Uint32
-	basisCount        atomic.Uint32
-	tips              *tips.Cache
-	contactStartedAt  atomic.Pointer[time.Time] // of the last contact, or the zero time
-	spoolNumber       atomic.Int64              // of the newest spool file
-	spareDiskBytes    atomic.Int64              // the last result of measureSpareDisk
-	diskReserveBytes  atomic.Int64              // the reserve that measureSpareDisk has applied
-	lockedPaths       sync.Map                  // from a path to a channel that is closed when it is unlocked
-	memory            memoryAccounts
-	streams           *semaphore.Weighted
-	urgentStreams     *semaphore.Weighted
-	descriptors       *semaphore.Weighted
-	urgentDescriptors *semaphore.Weighted
-	processorSlots    *semaphore.Weighted
-	batchSlots        concurrency.Semaphore
-	admissionMutex    sync.Mutex // makes the choice of a reservation and the reservation one step; taken before mutex
-	spareReuseCount   int        // of spareDiskBytes; guarded by admissionMutex
-	batchMutex        sync.Mutex
-	openBatches       map[batchKey]*batch
+	currentKeyRuns   sync.Map
+	fileCount        atomic.Uint32 // IDs issued in this epoch
+	partCount        atomic.Uint32
+	improvementCount atomic.Uint32
+	basisCount       atomic.Uint32
+	tips             *tips.Cache
+	contactStartedAt atomic.Pointer[time.Time] // of the last contact, or the zero time
+	spareDiskBytes   atomic.Int64              // the last result of measureSpareDisk
+	diskReserveBytes atomic.Int64              // the reserve that measureSpareDisk has applied
+	memory           memoryAccounts
+	streams          *semaphore.Weighted
+	urgentStreams    *semaphore.Weighted
+	batchSlots       concurrency.Semaphore
+	admissionMutex   sync.Mutex // makes the choice of a reservation and the reservation one step; taken before mutex
+	spareReuseCount  int        // of spareDiskBytes; guarded by admissionMutex
 
 	producer *production.Producer
 
 	// Background work.
-	maintenanceMutex  sync.Mutex
-	maintenance       maintenance
-	settlingMutex     sync.Mutex
-	removalMutex      sync.Mutex
-	resendCount       atomic.Int32 // of kept copies, in progress
-	hook              hookRecord
-	idleCallCount     atomic.Int64
-	repairedPageCount atomic.Int64
-	salvageRequests   concurrency.Signal
-	isSalvaging       atomic.Bool
-	salvageWorker     sync.WaitGroup
-	stopSalvage       context.CancelFunc
+	maintenanceMutex sync.Mutex
+	maintenance      maintenance
+	settlingMutex    sync.Mutex
+	removalMutex     sync.Mutex
+	resendCount      atomic.Int32 // of kept copies, in progress
+	idleCallCount    atomic.Int64
+	salvageRequests  concurrency.Signal
+	isSalvaging      atomic.Bool
+	salvageWorker    sync.WaitGroup
+	stopSalvage      context.CancelFunc
 
 	mutex         sync.Mutex // guards the inventory below
 	sources       manifest.IDTable[*source]
 	lostSources   map[manifest.FileID]*source
 	newestSources newestSources // unless a newer version is settled
 	// sourcesByPath may have removed sources. To save memory, it exists only from a resend until the next Maintain.
-	sourcesByPath      map[string][]*source
-	abandonedVersions  map[string]uint64 // by path, the number of an inquiry that has left no entry in the history
-	directoryCounts    directoryCounts
-	spools             map[string]*spoolFile
-	shrunkSpools       map[string]*spoolFile // candidates for compaction
-	obsoleteSpools     []string              // names of the files to delete
-	unindexedSpools    map[string]bool       // names of the files that have no durable index record
-	unreadableSpools   []string              // paths; only replaced
-	totals             inventoryTotals
-	reservedBytes      int64         // by acceptances in progress
-	reservationEnded   chan struct{} // nil while no acceptance waits
-	obsoleteIndexFiles int
-	isIndexDamaged     bool
-	intake             quota.IntakeMeter
+	sourcesByPath     map[string][]*source
+	abandonedVersions map[string]uint64 // by path, the number of an inquiry that has left no entry in the history
+	directoryCounts   directoryCounts
+	spools            map[string]*spoolFile
+	shrunkSpools      map[string]*spoolFile // candidates for compaction
+	obsoleteSpools    []string              // names of the files to delete
+	unreadableSpools  []string              // paths; only replaced
+	totals            inventoryTotals
+	reservedBytes     int64         // by acceptances in progress
+	reservationEnded  chan struct{} // nil while no acceptance waits
+	intake            quota.IntakeMeter
 	// committingCount counts the reservations of the small files that are read and not yet durable.
 	committingCount int
 	// unpublishedExpiries has the files that the history has as expired and the ledger did not.
@@ -199,7 +195,7 @@ func Initialize(fileSystem vfs.FS, directory string) error {
 	if err := vfs.MkdirAllSynced(fileSystem, directory, 0o700); err != nil {
 		return err
 	}
-	if err := recordlog.Create(fileSystem, filepath.Join(directory, indexFileName), indexFormat); err != nil {
+	if err := spoolindex.Create(fileSystem, filepath.Join(directory, indexFileName)); err != nil {
 		return err
 	}
 	if err := history.Create(fileSystem, filepath.Join(directory, historyFileName)); err != nil {
@@ -221,22 +217,20 @@ func Open(options Options) (*Station, error) {
 		memory:            openMemoryAccounts(),
 		streams:           semaphore.NewWeighted(maxStreamCount),
 		urgentStreams:     semaphore.NewWeighted(maxUrgentStreamCount),
-		descriptors:       newDescriptorShare(descriptorDivisor),
-		processorSlots:    semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxProcessorSlots))),
-		urgentDescriptors: newDescriptorShare(urgentDescriptorDivisor),
 		salvageRequests:   concurrency.NewSignal(),
 		batchSlots:        concurrency.NewSemaphore(maxConcurrentBatches),
-		openBatches:       map[batchKey]*batch{},
 		members:           memberTable{added: concurrency.NewSignal()},
 		abandonedVersions: map[string]uint64{},
 		directoryCounts:   directoryCounts{},
 		lostSources:       map[manifest.FileID]*source{},
 		shrunkSpools:      map[string]*spoolFile{},
-		unindexedSpools:   map[string]bool{},
 		deltas:            newDeltaTable(),
 		copies:            newCopyTable(),
 		tips:              tips.NewCache(options.FS, filepath.Join(options.Directory, tipDirectoryName), options.Now),
 	}
+	s.inputs = ingest.NewOpener(options.FS, options.Directory, options.MaxFileBytes)
+	s.commits = groupcommit.NewQueue[batchKey, payload](s.batchSlots, directory.MaxEntryCount, maxBatchBytes)
+	s.spoolDirectory = spool.NewDirectory(options.FS, s.getPath(spoolDirectoryName), s.epoch, s.memory.segments, options.Logger)
 	s.contactStartedAt.Store(&time.Time{})
 	s.codec, s.producer = compression.NewBoundedCodec(s.memory.codec), s.newProducer()
 	s.budget, s.improvements = effort.NewBudget(s.codec.CountCoders()), s.openImprovements()
@@ -265,7 +259,7 @@ func (s *Station) loadStore() error {
 	if err := s.openBacklog(); err != nil {
 		return err
 	}
-	s.loadHookRecord()
+	s.archival = retention.OpenGate(s.options.FS, s.options.Directory)
 	return s.loadSpools(names)
 }
 

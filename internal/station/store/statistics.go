@@ -35,7 +35,7 @@ func (s *Station) GetStatistics() Statistics {
 	statistics := Statistics{
 		Delivered:         s.history.GetTotal(history.Delivered),
 		Expired:           s.history.GetTotal(history.Expired),
-		RepairedPageCount: s.repairedPageCount.Load(),
+		RepairedPageCount: s.spoolDirectory.RepairedPageCount.Load(),
 	}
 	now := s.options.Now()
 	s.mutex.Lock()
@@ -50,7 +50,7 @@ func (s *Station) GetStatistics() Statistics {
 	statistics.BytesUntilRefusal = usage.FreeBytes()
 	statistics.FreeDiskBytes = max(s.spareDiskBytes.Load()+s.countReclaimableBytes()-s.deltas.replacementBytes, 0)
 	statistics.RetainedBytes = s.countRetainedBytes()
-	if s.hook.isRequired.Load() {
+	if s.archival.IsRequired() {
 		statistics.DroppedCopyCount = len(s.copies.dropped) + int(s.members.dropped.Len())
 	}
 	for _, src := range s.lostSources {

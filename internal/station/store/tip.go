@@ -20,7 +20,7 @@ func (s *Station) EndTruncatedChain(ctx context.Context, request Request, stamp 
 	if !hasShrunk && s.tips.GetGrowing(name).SizeBytes <= stamp.SizeBytes || s.tips.ReadTip(name) == nil {
 		return nil
 	}
-	unlockPath, err := s.lockPath(ctx, request.Path)
+	unlockPath, err := s.lockedPaths.Lock(ctx, request.Path)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (s *Station) HasLaterIncrement(version *File) bool {
 
 // saveTip makes t the tip of a's path.
 func (s *Station) saveTip(a *acceptance, t *tips.Tip) {
-	if err := s.tips.ReplaceTip(tips.GetName(a.Path), a.pathTip, t, vfs.GetStamp(a.info).Inode); err != nil {
+	if err := s.tips.ReplaceTip(tips.GetName(a.Path), a.pathTip, t, vfs.GetStamp(a.Info).Inode); err != nil {
 		s.options.Logger.Warn("the next version of a file may travel whole", "path", a.Path, "error", err)
 	}
 }

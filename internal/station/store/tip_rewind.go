@@ -74,7 +74,7 @@ func (s *Station) findLatestPath(increment *source) (path string) {
 // rewindTip moves the tip of the chain of refused back to its predecessor, if only increments lie in between.
 func (s *Station) rewindTip(ctx context.Context, refused *source) error {
 	path := s.findLatestPath(refused)
-	unlockPath, err := s.lockPath(ctx, path)
+	unlockPath, err := s.lockedPaths.Lock(ctx, path)
 	if err != nil {
 		return err
 	}
@@ -102,5 +102,5 @@ func (s *Station) rewindTip(ctx context.Context, refused *source) error {
 // isChainSuspended reports whether the input gets no increment, because its next version will refer to a rewound tip.
 func (s *Station) isChainSuspended(a *acceptance) bool {
 	t := a.pathTip
-	return t != nil && t.IsRewound() && t.Inode == vfs.GetStamp(a.info).Inode && t.SizeBytes <= a.info.Size() && s.exceedsAllowance(a.info.Size())
+	return t != nil && t.IsRewound() && t.Inode == vfs.GetStamp(a.Info).Inode && t.SizeBytes <= a.Info.Size() && s.exceedsAllowance(a.Info.Size())
 }

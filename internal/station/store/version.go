@@ -20,7 +20,7 @@ const (
 func (s *Station) chooseVersion(a *acceptance, now time.Time) uint64 {
 	milliseconds := max(now.UnixMilli(), 0)
 	if !s.options.IsRestored || now.Year() < minClockYear {
-		milliseconds = max(milliseconds, fleet.ClampTime(a.info.ModTime()).UnixMilli())
+		milliseconds = max(milliseconds, fleet.ClampTime(a.Info.ModTime()).UnixMilli())
 	}
 	if s.options.IsRestored {
 		milliseconds += restoredVersionOffset

@@ -5,6 +5,7 @@ import (
 
 	"courier/internal/format/manifest"
 	"courier/internal/station/spool"
+	"courier/internal/station/store/ingest"
 )
 
 const (
@@ -34,12 +35,12 @@ type waiterTable struct {
 }
 
 // countClaimedBytes returns the space that in must leave to waiters. The caller holds s.mutex.
-func (s *Station) countClaimedBytes(in *input) (claimedBytes int64) {
+func (s *Station) countClaimedBytes(in *ingest.Input) (claimedBytes int64) {
 	for _, priority := range prioritiesByRank {
 		w := s.waiters.byPriority[priority]
 		if w != nil && s.options.Now().Sub(w.offeredAt).Abs() > waiterTimeout {
 			s.waiters.byPriority[priority] = nil
-		} else if w != nil && w.path != in.Path && (priority != in.Priority || !in.info.ModTime().Before(w.modTime)) {
+		} else if w != nil && w.path != in.Path && (priority != in.Priority || !in.Info.ModTime().Before(w.modTime)) {
 			claimedBytes += w.sizeBytes
 		}
 		if priority == in.Priority {
@@ -50,14 +51,14 @@ func (s *Station) countClaimedBytes(in *input) (claimedBytes int64) {
 }
 
 // updateWaiter records the result of reserving sizeBytes for in beside sparedBytes of kept copies. The caller holds s.mutex.
-func (s *Station) updateWaiter(in *input, sizeBytes, sparedBytes int64, isRefused bool) {
+func (s *Station) updateWaiter(in *ingest.Input, sizeBytes, sparedBytes int64, isRefused bool) {
 	slot := &s.waiters.byPriority[in.Priority]
 	if *slot != nil && (*slot).path == in.Path {
 		*slot = nil
 	}
-	isOldest := *slot == nil || in.info.ModTime().Before((*slot).modTime)
+	isOldest := *slot == nil || in.Info.ModTime().Before((*slot).modTime)
 	if isRefused && in.Expected != nil && isOldest && s.canEventuallyFit(sizeBytes+sparedBytes, in.Priority) {
-		*slot = &waiter{in.Path, sizeBytes, in.info.ModTime(), s.options.Now()}
+		*slot = &waiter{in.Path, sizeBytes, in.Info.ModTime(), s.options.Now()}
 	}
 }
 

@@ -24,7 +24,7 @@ type stallView struct {
 	stalled atomic.Pointer[chan struct{}]
 }
 
-// RetryStalled implements [stationstore.StallRetrier]. The files of a slow device take turns, so that they hold
+// RetryStalled implements [ingest.StallRetrier]. The files of a slow device take turns, so that they hold
 // few of the resources that they share with other sources, and each gets the full timeout.
 func (t *TimeoutFS) RetryStalled(ctx context.Context, path string, isUrgent bool, attempt func(vfs.FS) error) error {
 	d, err := t.findDevice(path)

@@ -153,7 +153,7 @@ func (t *TimeoutFS) runWithTimeout(path string, operation func() error) error {
 	return err
 }
 
-// RunWithTimeout implements [stationstore.TimedRunner].
+// RunWithTimeout implements [ingest.TimedRunner].
 func (t *TimeoutFS) RunWithTimeout(path string, operation func(vfs.FS) error) error {
 	d, err := t.findDevice(path)
 	if err == nil {
@@ -162,7 +162,7 @@ func (t *TimeoutFS) RunWithTimeout(path string, operation func(vfs.FS) error) er
 	return err
 }
 
-// RunBriefly implements [stationstore.BurstRunner].
+// RunBriefly implements [ingest.BurstRunner].
 func (t *TimeoutFS) RunBriefly(path string, operation func(vfs.FS) error) error {
 	const suffix = "\x00" // No file has that name, so path stays usable.
 	_, _, err := callWithin(t, waitLimit{timeout: min(stallTimeout, t.timeout)}, path+suffix, func() (none struct{}, _ error) {

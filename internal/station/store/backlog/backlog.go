@@ -43,12 +43,6 @@ type Totals struct {
 
 // Store is the station's store as the backlog sees it. It may call the methods of the backlog that only read.
 type Store interface {
-	// OpenSpool opens a file of the spool directory.
-	OpenSpool(name string) (*spool.Reader, error)
-	// CreateSpool starts one whose name ends in suffix, and sorts after all existing ones.
-	CreateSpool(suffix string) (name string, _ *spool.Writer, _ error)
-	RemoveSpool(name string) error
-
 	// AddTotals reports a change.
 	AddTotals(change Totals)
 	// TakeOver makes the files of a spool file the store's own. It applies change in the same step.
@@ -75,7 +69,8 @@ type Options struct {
 	// MinPieceBytes is the argument of [manifest.ChooseK].
 	MinPieceBytes int64
 
-	Store Store
+	Store  Store
+	Spools *spool.Directory
 	// History has the settled members.
 	History *history.History
 }

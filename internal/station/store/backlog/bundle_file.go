@@ -47,7 +47,7 @@ func decodeDescriptor(encoded []byte) (descriptor, error) {
 }
 
 func (b *Backlog) readDescriptor(fileName string) ([]byte, error) {
-	reader, err := b.options.Store.OpenSpool(fileName)
+	reader, err := b.options.Spools.OpenFile(fileName)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +109,7 @@ func (b *Backlog) writeBundle(class bundling.Class, members []bundle.Member, ext
 	closed.manifestBytes, closed.extentsBytes = int64(len(m.Encoded)), int64(len(encodedExtents))
 
 	var writer *spool.Writer
-	if closed.fileName, writer, err = b.options.Store.CreateSpool(BundleSuffix); err != nil {
+	if closed.fileName, writer, err = b.options.Spools.CreateFile(BundleSuffix); err != nil {
 		return nil, err
 	}
 	b.bundleCount++ // A file whose commit has failed may reappear after a crash.
@@ -124,7 +124,7 @@ func (b *Backlog) writeBundle(class bundling.Class, members []bundle.Member, ext
 }
 
 func (b *Backlog) readFile(fileName string, scratch []byte, offset int64, length int) ([]byte, error) {
-	reader, err := b.options.Store.OpenSpool(fileName)
+	reader, err := b.options.Spools.OpenFile(fileName)
 	if err != nil {
 		return nil, err
 	}

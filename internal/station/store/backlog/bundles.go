@@ -101,7 +101,7 @@ func (b *Backlog) listClosed() []*closedBundle {
 
 // removeBundle deletes a retired bundle. It requires b.changeMutex.
 func (b *Backlog) removeBundle(closed *closedBundle) error {
-	if err := b.options.Store.RemoveSpool(closed.fileName); err != nil {
+	if err := b.options.Spools.RemoveFile(closed.fileName); err != nil {
 		return err
 	}
 	b.mutex.Lock()

@@ -107,7 +107,7 @@ func (b *Backlog) mergeBatches(batches []*batch) error {
 			merged.Entries, merged.PayloadBytes = append(merged.Entries, entry), merged.PayloadBytes+entry.SizeBytes
 		}
 	}
-	name, writer, err := b.options.Store.CreateSpool(SpoolSuffix)
+	name, writer, err := b.options.Spools.CreateFile(SpoolSuffix)
 	if err != nil {
 		return err
 	}
@@ -122,10 +122,10 @@ func (b *Backlog) mergeBatches(batches []*batch) error {
 	summary, _ := versions.SummarizeBatch(name, merged.Entries)
 	summary.Number = batches[0].Number
 	if err := b.replaceBatches(batches, newBatch(summary), merged.Entries); err != nil {
-		return errors.Join(err, b.options.Store.RemoveSpool(name))
+		return errors.Join(err, b.options.Spools.RemoveFile(name))
 	}
 	for _, old := range batches {
-		err = errors.Join(err, b.options.Store.RemoveSpool(old.SpoolName))
+		err = errors.Join(err, b.options.Spools.RemoveFile(old.SpoolName))
 	}
 	return err
 }

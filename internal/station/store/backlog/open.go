@@ -163,7 +163,7 @@ func (b *Backlog) loadBundles(fileNames []string) (bundles []*closedBundle, err 
 		}
 		descriptor, readErr := b.readDescriptor(name)
 		if readErr != nil {
-			b.options.Logger.Warn("a bundle file is unreadable, so its members enter a new bundle", "error", errors.Join(readErr, b.options.Store.RemoveSpool(name)))
+			b.options.Logger.Warn("a bundle file is unreadable, so its members enter a new bundle", "error", errors.Join(readErr, b.options.Spools.RemoveFile(name)))
 			continue
 		}
 		descriptors[name] = descriptor

@@ -60,7 +60,7 @@ func (b *Backlog) takeNextScrub(interval time.Duration) (next *batch) {
 }
 
 func (b *Backlog) scrubBatch(current *batch) error {
-	reader, err := b.options.Store.OpenSpool(current.SpoolName)
+	reader, err := b.options.Spools.OpenFile(current.SpoolName)
 	if err != nil {
 		return err
 	}

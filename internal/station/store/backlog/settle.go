@@ -136,7 +136,7 @@ func (b *Backlog) removeSpools(batches []*batch) (removed []*batch, err error) {
 		if !isRecorded && current.Number > b.syncedNumber {
 			continue
 		}
-		if removeErr := b.options.Store.RemoveSpool(current.SpoolName); removeErr != nil {
+		if removeErr := b.options.Spools.RemoveFile(current.SpoolName); removeErr != nil {
 			err = fmt.Errorf("free the space of settled files: %w", removeErr)
 			continue
 		}

@@ -71,7 +71,7 @@ func (b *Backlog) fillTable(table *versions.Table) error {
 	b.mutex.Unlock()
 	var unreadable []*batch
 	for _, existing := range batches {
-		described, err := b.readDirectory(existing.SpoolName)
+		described, err := directory.ReadFile(b.options.Spools, existing.SpoolName)
 		switch {
 		case isSpoolAtFault(err) || err == nil && len(described.Entries) != existing.Count:
 			unreadable = append(unreadable, existing)
@@ -92,15 +92,6 @@ func (b *Backlog) fillTable(table *versions.Table) error {
 	defer b.mutex.Unlock()
 	b.unreadable = unreadable
 	return nil
-}
-
-func (b *Backlog) readDirectory(spoolName string) (directory.Directory, error) {
-	reader, err := b.options.Store.OpenSpool(spoolName)
-	if err != nil {
-		return directory.Directory{}, err
-	}
-	defer reader.Close()
-	return directory.Read(spoolName, reader)
 }
 
 // isSpoolAtFault reports whether err shows that a file of the spool directory is damaged, missing or unreadable.

@@ -87,6 +87,16 @@ func Decode(encoded []byte) (Directory, error) {
 // EncodeLeading returns the copy of directory that precedes the payloads. Its offsets count from the end of that copy.
 func EncodeLeading(directory Directory) []byte { return leadingFormat.Encode(Append(nil, directory)) }
 
+// ReadFile is [Read] for a file that is not open.
+func ReadFile(spools *spool.Directory, name string) (Directory, error) {
+	reader, err := spools.OpenFile(name)
+	if err != nil {
+		return Directory{}, err
+	}
+	defer reader.Close()
+	return Read(name, reader)
+}
+
 // Read returns the directory of the spool file name. If that fails its checksums and is found elsewhere in the file,
 // every entry has a LossReason.
 func Read(name string, reader *spool.Reader) (Directory, error) {

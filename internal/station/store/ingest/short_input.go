@@ -1,4 +1,4 @@
-package store
+package ingest
 
 import (
 	"bytes"
@@ -15,12 +15,12 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// maxShortInputBytes limits the sources that are read in one operation. Watching each system call for a stall, and
+// MaxShortInputBytes limits the sources that are read in one operation. Watching each system call for a stall, and
 // freezing the file, would cost several times more than reading it.
-const maxShortInputBytes = 64 << 10
+const MaxShortInputBytes = 64 << 10
 
-// maxProcessorSlots is more than the mutexes of the store can keep busy.
-const maxProcessorSlots = 8
+// maxQuickInputBytes limits the inputs that take a processor slot. A longer one may wait for the comparison with a delta's basis.
+const maxQuickInputBytes = 32<<10 - 1
 
 // A TimedRunner is a [Request.FS] whose operations can hang.
 type TimedRunner interface {
@@ -31,18 +31,18 @@ type TimedRunner interface {
 
 // readShortInput returns the source of request as an input in memory. The result is nil unless the source is a short
 // regular file that no program has open for writing, and that has not changed between two reads.
-func (s *Station) readShortInput(ctx context.Context, request Request) (_ *input, err error) {
-	if request.IsGrowing || request.IsUnfinished || request.Expected != nil && request.Expected.Size() > maxShortInputBytes {
+func (o *Opener) readShortInput(ctx context.Context, request Request) (_ *Input, err error) {
+	if request.IsGrowing || request.IsUnfinished || request.Expected != nil && request.Expected.Size() > MaxShortInputBytes {
 		return nil, nil
 	}
-	request.FS = s.getSourceFS(request.FS)
-	var file *shortFile
+	request.FS = o.getSourceFS(request.FS)
+	var file *ShortFile
 	read := func(fileSystem vfs.FS) error {
 		info, err := request.Expected, error(nil)
 		if info == nil { // Opening a device can have effects.
 			info, err = fileSystem.Stat(request.SourcePath)
 		}
-		if err == nil && info.Mode().IsRegular() && info.Size() <= maxShortInputBytes {
+		if err == nil && info.Mode().IsRegular() && info.Size() <= MaxShortInputBytes {
 			file = readShortFile(fileSystem, request.SourcePath, request.Expected, make([]byte, 2*info.Size()+1))
 		}
 		return nil
@@ -52,29 +52,30 @@ func (s *Station) readShortInput(ctx context.Context, request Request) (_ *input
 	} else {
 		err = read(request.FS)
 	}
-	if err != nil || file == nil || file.info.Size() > s.options.MaxFileBytes {
+	if err != nil || file == nil || file.Info.Size() > o.MaxFileBytes {
 		return nil, err
 	}
-	return &input{Request: request, ctx: ctx, file: file, info: file.info}, nil
+	return &Input{Request: request, Context: ctx, File: file, Info: file.Info}, nil
 }
 
 // getSourceFS resolves [Request.FS].
-func (s *Station) getSourceFS(fileSystem vfs.FS) vfs.FS { return cmp.Or(fileSystem, s.options.FS) }
+func (o *Opener) getSourceFS(fileSystem vfs.FS) vfs.FS { return cmp.Or(fileSystem, o.fileSystem) }
 
 // useShortInput calls use, which has one of a few processor slots until it waits for space or for its commit. Otherwise
 // hundreds of acceptances would queue for each mutex, which then hands over to one goroutine at a time.
-func (s *Station) useShortInput(in *input, use func(*input) error) error {
-	if in.info.Size() < minDeltaBytes && in.Priority != manifest.PriorityUrgent {
-		if err := s.processorSlots.Acquire(in.ctx, 1); err != nil {
+func (o *Opener) useShortInput(in *Input, use func(*Input) error) error {
+	if in.Info.Size() <= maxQuickInputBytes && in.Priority != manifest.PriorityUrgent {
+		if err := o.processorSlots.Acquire(in.Context, 1); err != nil {
 			return err
 		}
-		in.processorSlots = s.processorSlots
-		defer in.releaseProcessor()
+		in.processorSlots = o.processorSlots
+		defer in.ReleaseProcessor()
 	}
 	return use(in)
 }
 
-func (in *input) releaseProcessor() {
+// ReleaseProcessor precedes a wait. It does nothing unless the input has a processor slot.
+func (in *Input) ReleaseProcessor() {
 	if in.processorSlots != nil {
 		in.processorSlots.Release(1)
 		in.processorSlots = nil
@@ -83,7 +84,7 @@ func (in *input) releaseProcessor() {
 
 // readShortFile reads a regular file into the start of memory, which has twice its size and one byte. A caller that passes
 // expected has looked for a writer since. The result is nil after any error, which the ordinary way of reading then reports.
-func readShortFile(fileSystem vfs.FS, path string, expected fs.FileInfo, memory []byte) *shortFile {
+func readShortFile(fileSystem vfs.FS, path string, expected fs.FileInfo, memory []byte) *ShortFile {
 	file, err := fileSystem.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // A FIFO may have taken the name.
 	if err != nil {
 		return nil
@@ -108,17 +109,17 @@ func readShortFile(fileSystem vfs.FS, path string, expected fs.FileInfo, memory 
 	if err != nil || vfs.GetStamp(before) != vfs.GetStamp(after) {
 		return nil
 	}
-	return &shortFile{content: first, info: after}
+	return &ShortFile{content: first, Info: after}
 }
 
-// shortFile is the content that a source had under the stamp of info.
-type shortFile struct {
+// ShortFile is the content that a source had under the stamp of info.
+type ShortFile struct {
 	vfs.File // nil
 	content  []byte
-	info     fs.FileInfo
+	Info     fs.FileInfo
 }
 
-func (f *shortFile) ReadAt(data []byte, offset int64) (int, error) {
+func (f *ShortFile) ReadAt(data []byte, offset int64) (int, error) {
 	byteCount := copy(data, f.content[min(offset, int64(len(f.content))):])
 	if byteCount < len(data) {
 		return byteCount, io.EOF
@@ -126,4 +127,4 @@ func (f *shortFile) ReadAt(data []byte, offset int64) (int, error) {
 	return byteCount, nil
 }
 
-func (f *shortFile) Stat() (fs.FileInfo, error) { return f.info, nil }
+func (f *ShortFile) Stat() (fs.FileInfo, error) { return f.Info, nil }

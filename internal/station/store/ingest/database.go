@@ -1,4 +1,4 @@
-package store
+package ingest
 
 import (
 	"context"
@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"courier/internal/fleet"
-	"courier/internal/format/manifest"
 	"courier/internal/station/store/snapshot"
 	"courier/internal/storage/vfs"
 )
@@ -23,32 +21,32 @@ const (
 // ErrDatabaseBusy wraps [ErrChanged]. It can last although the file does not change, and each attempt reads all of it.
 var ErrDatabaseBusy = fmt.Errorf("%w: no consistent copy of the database is possible now", ErrChanged)
 
-func (in *input) getSource() snapshot.Source {
-	return snapshot.Source{FS: in.FS, Path: in.SourcePath, File: in.file}
+func (in *Input) getSource() snapshot.Source {
+	return snapshot.Source{FS: in.FS, Path: in.SourcePath, File: in.File}
 }
 
 // useConsistent calls use with a content that the input has had at one instant. For an SQLite database, that is its last commit.
-func (s *Station) useConsistent(in *input, use func(*input) error) (err error) {
-	if in.isDatabase, err = in.getSource().IsDatabase(); err != nil {
+func (o *Opener) useConsistent(in *Input, use func(*Input) error) (err error) {
+	if in.IsDatabase, err = in.getSource().IsDatabase(); err != nil {
 		return err
 	}
-	if in.isDatabase {
+	if in.IsDatabase {
 		if in.isIdleDatabase() { // One read is enough, unless a writer opens it meanwhile.
-			if err := in.useUnchanged(use); !errors.Is(err, ErrChanged) {
+			if err := in.UseUnchanged(use); !errors.Is(err, ErrChanged) {
 				return err
 			}
 		}
-		if err := s.useDatabase(in, use); !errors.Is(err, errOnlyMagic) {
+		if err := o.useDatabase(in, use); !errors.Is(err, errOnlyMagic) {
 			return err
 		}
 	}
-	if in.readBytes = 0; in.IsGrowing || in.IsUnfinished {
+	if in.ReadBytes = 0; in.IsGrowing || in.IsUnfinished {
 		return in.useFrozen(use)
 	}
-	return in.useUnchanged(use)
+	return in.UseUnchanged(use)
 }
 
-func (in *input) isIdleDatabase() bool {
+func (in *Input) isIdleDatabase() bool {
 	if in.IsGrowing || in.IsUnfinished {
 		return false
 	}
@@ -69,10 +67,10 @@ func (in *input) isIdleDatabase() bool {
 var errOnlyMagic = errors.New("the file only starts like a database")
 
 // useDatabase is [input.useFrozen] for a database.
-func (s *Station) useDatabase(in *input, use func(*input) error) error {
+func (o *Opener) useDatabase(in *Input, use func(*Input) error) error {
 	var sidecars *snapshot.Sidecars
 	defer func() { sidecars.Close() }()
-	frozen := newFrozenFile(in.file)
+	frozen := newFrozenFile(in.File)
 	frozen.captureRelated = func() (err error) {
 		sidecars.Close()
 		if sidecars, err = snapshot.Capture(in.getSource()); errors.Is(err, snapshot.ErrInTransaction) {
@@ -84,23 +82,23 @@ func (s *Station) useDatabase(in *input, use func(*input) error) error {
 	defer func() { releaseCheckpoints() }()
 	frozen.prepareRetry = func() { // Only a database that is too busy for one attempt has its checkpoints delayed.
 		releaseCheckpoints()
-		releaseCheckpoints = in.getSource().HoldCheckpoints(in.ctx)
+		releaseCheckpoints = in.getSource().HoldCheckpoints(in.Context)
 	}
-	if !in.isIncrement { // An increment is no delivery, and is the only way out for a large database that never pauses.
+	if !in.IsIncrement { // An increment is no delivery, and is the only way out for a large database that never pauses.
 		frozen.startRead = func() (func() error, error) {
 			mark, err := snapshot.NewMark(in.getSource())
 			return mark.Check, err
 		}
 	}
-	err := frozen.useInstants(in, 0, func(main *input) error {
-		database, err := s.applySidecars(main, sidecars)
+	err := frozen.useInstants(in, 0, func(main *Input) error {
+		database, err := o.applySidecars(main, sidecars)
 		if errors.Is(err, snapshot.ErrDamaged) && sidecars.IsIdle() {
 			return errOnlyMagic
 		} else if err != nil {
 			return err
 		}
 		defer database.Close()
-		if err := s.checkSize(main); err != nil {
+		if err := o.checkSize(main); err != nil {
 			return err
 		}
 		return use(main)
@@ -125,12 +123,12 @@ type busyDatabaseError struct{ error }
 func (e busyDatabaseError) Unwrap() []error { return []error{e.error, ErrDatabaseBusy} }
 
 // applySidecars replaces the content of in with the snapshot that it returns.
-func (s *Station) applySidecars(in *input, sidecars *snapshot.Sidecars) (*snapshot.Snapshot, error) {
-	database, err := sidecars.Apply(in.ctx, in.file, in.info, s.options.FS, filepath.Join(s.options.Directory, scratchFileName))
+func (o *Opener) applySidecars(in *Input, sidecars *snapshot.Sidecars) (*snapshot.Snapshot, error) {
+	database, err := sidecars.Apply(in.Context, in.File, in.Info, o.fileSystem, filepath.Join(o.directory, scratchFileName))
 	if err != nil {
 		return nil, markUnusableInstant(err)
 	}
-	in.file, in.info = snapshotFile{in.file, database}, database.GetInfo()
+	in.File, in.Info = snapshotFile{in.File, database}, database.GetInfo()
 	return database, nil
 }
 
@@ -150,23 +148,23 @@ func (f snapshotFile) Close() error {
 	return f.File.Close()
 }
 
-// openAcceptedContent is openInput for a caller that compares the content with the hash of a version. It gives a database
+// OpenAcceptedContent is openInput for a caller that compares the content with the hash of a version. It gives a database
 // the content that an acceptance would, without protecting it against changes.
-func (s *Station) openAcceptedContent(ctx context.Context, request Request) (*input, error) {
-	in, err := openInput(ctx, s.options.FS, request)
+func (o *Opener) OpenAcceptedContent(ctx context.Context, request Request) (*Input, error) {
+	in, err := OpenInput(ctx, o.fileSystem, request)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.includeSidecars(in); err != nil {
-		return nil, errors.Join(err, in.file.Close())
+	if err := o.includeSidecars(in); err != nil {
+		return nil, errors.Join(err, in.File.Close())
 	}
 	return in, nil
 }
 
-// useAcceptedContent is [Station.useSource] with the content of openAcceptedContent.
-func (s *Station) useAcceptedContent(ctx context.Context, request Request, use func(*input) error) error {
-	return s.useSource(ctx, request, func(in *input) error {
-		if err := s.includeSidecars(in); err != nil {
+// UseAcceptedContent is [Opener.useSource] with the content of openAcceptedContent.
+func (o *Opener) UseAcceptedContent(ctx context.Context, request Request, use func(*Input) error) error {
+	return o.useSource(ctx, request, func(in *Input) error {
+		if err := o.includeSidecars(in); err != nil {
 			return err
 		}
 		return use(in)
@@ -174,7 +172,7 @@ func (s *Station) useAcceptedContent(ctx context.Context, request Request, use f
 }
 
 // includeSidecars completes an open input for openAcceptedContent.
-func (s *Station) includeSidecars(in *input) error {
+func (o *Opener) includeSidecars(in *Input) error {
 	if snapshot.GetState(in.FS, in.SourcePath).IsSelfContained() {
 		return nil
 	}
@@ -184,45 +182,8 @@ func (s *Station) includeSidecars(in *input) error {
 	}
 	defer sidecars.Close()
 	main := *in
-	if _, err = s.applySidecars(in, sidecars); err == nil {
+	if _, err = o.applySidecars(in, sidecars); err == nil {
 		in.unfrozen = &main
 	}
 	return err
-}
-
-// An Acceptor is the part of a [Station] that [ClearSidecars] uses.
-type Acceptor interface {
-	Accept(ctx context.Context, request Request) (Result, error)
-	GetLatest(path string) (*File, error)
-}
-
-// ClearSidecars follows the acceptance of database, a version of the source of request. It adds an empty version of each
-// sidecar that has been accepted, as by release 0.4.0, because SQLite would apply it to this version at the base.
-// Those are urgent: if the database arrives first, a program that opens it damages it.
-func ClearSidecars(ctx context.Context, station Acceptor, request Request, database *File) error {
-	for _, suffix := range snapshot.SidecarSuffixes {
-		latest, err := station.GetLatest(request.Path + suffix)
-		if err != nil {
-			return err
-		}
-		if latest == nil || latest.SizeBytes == 0 && !latest.IsUnfinished && latest.State != fleet.FileExpired {
-			continue
-		}
-		empty := Request{
-			FS: vfs.NewMemory(), SourcePath: request.SourcePath + suffix, Path: request.Path + suffix, Priority: manifest.PriorityUrgent,
-			LossTolerance: request.LossTolerance, PrecedesRestore: request.PrecedesRestore,
-		}
-		err = errors.Join(vfs.MkdirAllSynced(empty.FS, filepath.Dir(empty.SourcePath), 0o700),
-			vfs.WriteFileAtomic(empty.FS, empty.SourcePath, nil, 0o600), empty.FS.Chtimes(empty.SourcePath, database.ModTime))
-		if err != nil {
-			return err
-		}
-		if empty.Expected, err = empty.FS.Stat(empty.SourcePath); err != nil {
-			return err
-		}
-		if _, err := station.Accept(ctx, empty); err != nil {
-			return fmt.Errorf("replace the obsolete sidecar of %q: %w", request.Path, err)
-		}
-	}
-	return nil
 }

@@ -1,4 +1,4 @@
-package store
+package ingest
 
 import (
 	"context"
@@ -18,18 +18,18 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// input is an open file that is being accepted. It reads sequentially, reports progress, and stops
+// Input is an open file that is being accepted. It reads sequentially, reports progress, and stops
 // when its context ends.
-type input struct {
+type Input struct {
 	Request
-	ctx       context.Context
-	file      vfs.File
-	info      fs.FileInfo // from before the first read
-	readBytes int64
+	Context   context.Context
+	File      vfs.File
+	Info      fs.FileInfo // from before the first read
+	ReadBytes int64       // the offset of the next read
 	// unfrozen, if not nil, is the input from which file is derived, and its stamp must not change.
-	unfrozen   *input
-	isDatabase bool
-	// processorSlots is set while the input has one; see [Station.useShortInput].
+	unfrozen   *Input
+	IsDatabase bool
+	// processorSlots is set while the input has one; see [Opener.useShortInput].
 	processorSlots *semaphore.Weighted
 }
 
@@ -42,14 +42,14 @@ type StallRetrier interface {
 }
 
 // useSource calls use with the open source of request, more than once if a read stalls.
-func (s *Station) useSource(ctx context.Context, request Request, use func(*input) error) error {
+func (o *Opener) useSource(ctx context.Context, request Request, use func(*Input) error) error {
 	attempt := func(fileSystem vfs.FS) error {
 		request.FS = fileSystem
-		in, err := openInput(ctx, s.options.FS, request)
+		in, err := OpenInput(ctx, o.fileSystem, request)
 		if err != nil {
 			return err
 		}
-		defer func() { in.file.Close() }() // includeSidecars may replace it.
+		defer func() { in.File.Close() }() // includeSidecars may replace it.
 		return use(in)
 	}
 	if retrier, canStall := request.FS.(StallRetrier); canStall {
@@ -63,7 +63,8 @@ type missingSourceError struct{ error }
 
 func (e missingSourceError) Unwrap() []error { return []error{e.error, fs.ErrNotExist} }
 
-func openInput(ctx context.Context, fileSystem vfs.FS, request Request) (*input, error) {
+// OpenInput opens the source of request as it is. fileSystem is the default of [Request.FS].
+func OpenInput(ctx context.Context, fileSystem vfs.FS, request Request) (*Input, error) {
 	if request.FS != nil {
 		fileSystem = request.FS
 	}
@@ -87,13 +88,13 @@ func openInput(ctx context.Context, fileSystem vfs.FS, request Request) (*input,
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &input{Request: request, ctx: ctx, file: file, info: info}, nil
+	return &Input{Request: request, Context: ctx, File: file, Info: info}, nil
 }
 
-// newDerivedInput returns an input that reads content instead of a source. Its acceptance must set checkContent.
-func newDerivedInput(ctx context.Context, request Request, content io.ReaderAt, sizeBytes int64, modTime time.Time) *input {
+// NewDerivedInput returns an input that reads content instead of a source. Its reader checks the content itself.
+func NewDerivedInput(ctx context.Context, request Request, content io.ReaderAt, sizeBytes int64, modTime time.Time) *Input {
 	request.Progress = nil
-	return &input{Request: request, ctx: ctx, file: derivedFile{content: content}, info: derivedInfo{sizeBytes: sizeBytes, modTime: modTime}}
+	return &Input{Request: request, Context: ctx, File: derivedFile{content: content}, Info: derivedInfo{sizeBytes: sizeBytes, modTime: modTime}}
 }
 
 type derivedFile struct {
@@ -115,61 +116,61 @@ func (i derivedInfo) Size() int64        { return i.sizeBytes }
 func (i derivedInfo) ModTime() time.Time { return i.modTime }
 
 // Read fills data, which must not extend past the size in in.info.
-func (in *input) Read(data []byte) (int, error) {
-	if err := in.ctx.Err(); err != nil {
+func (in *Input) Read(data []byte) (int, error) {
+	if err := in.Context.Err(); err != nil {
 		return 0, err
 	}
-	byteCount, err := in.file.ReadAt(data, in.readBytes)
-	in.readBytes += int64(byteCount)
+	byteCount, err := in.File.ReadAt(data, in.ReadBytes)
+	in.ReadBytes += int64(byteCount)
 	if in.Progress != nil {
-		in.Progress(in.readBytes)
+		in.Progress(in.ReadBytes)
 	}
 	if byteCount < len(data) && errors.Is(err, io.EOF) {
-		err = fmt.Errorf("%w: it ended after %d of %d bytes", ErrChanged, in.readBytes, in.info.Size())
+		err = fmt.Errorf("%w: it ended after %d of %d bytes", ErrChanged, in.ReadBytes, in.Info.Size())
 	}
 	return byteCount, err
 }
 
-// finishReading checks that the bytes read so far are not a mixture of two contents, and rewinds the input.
+// FinishReading checks that the bytes read so far are not a mixture of two contents, and rewinds the input.
 // A growing input is either a [frozenFile], or is only compared with a hash.
-func (in *input) finishReading() error {
-	in.readBytes = 0
+func (in *Input) FinishReading() error {
+	in.ReadBytes = 0
 	if in.IsGrowing {
 		return nil
 	}
 	return in.checkUnchanged()
 }
 
-// copyRange copies the bytes from start to end, and rewinds the input.
-func (in *input) copyRange(destination io.Writer, start, end int64) error {
+// CopyRange copies the bytes from start to end, and rewinds the input.
+func (in *Input) CopyRange(destination io.Writer, start, end int64) error {
 	scratch := buffer.Acquire(256 << 10)
 	defer buffer.Release(scratch)
-	in.readBytes = start
+	in.ReadBytes = start
 	_, err := io.CopyBuffer(destination, io.LimitReader(in, end-start), scratch)
-	in.readBytes = 0
+	in.ReadBytes = 0
 	return err
 }
 
-// hashPrefix reads the first sizeBytes, also into others.
-func (in *input) hashPrefix(sizeBytes int64, others ...io.Writer) ([sha256.Size]byte, error) {
+// HashPrefix reads the first sizeBytes, also into others.
+func (in *Input) HashPrefix(sizeBytes int64, others ...io.Writer) ([sha256.Size]byte, error) {
 	digest := sha256.New()
-	err := in.copyRange(io.MultiWriter(append(others, digest)...), 0, sizeBytes)
+	err := in.CopyRange(io.MultiWriter(append(others, digest)...), 0, sizeBytes)
 	return [sha256.Size]byte(digest.Sum(nil)), err
 }
 
-func (in *input) checkUnchanged() error {
+func (in *Input) checkUnchanged() error {
 	if in.unfrozen != nil {
 		return in.unfrozen.checkUnchanged()
 	}
-	info, err := in.file.Stat()
+	info, err := in.File.Stat()
 	if err != nil {
 		return err
 	}
-	if err := compareStamps(in.info, info); err != nil {
+	if err := compareStamps(in.Info, info); err != nil {
 		return err
 	}
 	// Files in /proc, and cached attributes on network file systems, understate the size.
-	if byteCount, _ := in.file.ReadAt(make([]byte, 1), info.Size()); byteCount > 0 {
+	if byteCount, _ := in.File.ReadAt(make([]byte, 1), info.Size()); byteCount > 0 {
 		return fmt.Errorf("%w: it continues after its size of %d bytes", ErrChanged, info.Size())
 	}
 	return nil

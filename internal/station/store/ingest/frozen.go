@@ -1,4 +1,4 @@
-package store
+package ingest
 
 import (
 	"bytes"
@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	frozenBlockBytes = 32 << 10
-	frozenReadBytes  = 8 * frozenBlockBytes
+	FrozenBlockBytes = 32 << 10
+	frozenReadBytes  = 8 * FrozenBlockBytes
 	// maxCapturedBytes limits both the volatile blocks and the tail of a frozenFile.
 	maxCapturedBytes = 4 << 20
 	// maxFreezeCount limits the copies of one acceptance. Each finds more of the volatile blocks.
@@ -71,10 +71,10 @@ type unusableInstantError struct{ cause error }
 func (e unusableInstantError) Error() string   { return fmt.Sprintf("%v: %v", ErrChanged, e.cause) }
 func (e unusableInstantError) Unwrap() []error { return []error{e.cause, errBlockChanged} }
 
-// useUnchanged calls use with an input whose stamp must not change. A write through a mapping can leave the
+// UseUnchanged calls use with an input whose stamp must not change. A write through a mapping can leave the
 // stamp as it is, so the input is also frozen unless it has no writer. On a memory-backed file system, that
 // is true even of a mapping that is created during the copy.
-func (in *input) useUnchanged(use func(*input) error) error {
+func (in *Input) UseUnchanged(use func(*Input) error) error {
 	space, err := in.FS.GetSpace(in.SourcePath)
 	if err == nil && in.Expected == nil { // Otherwise the caller has looked for a writer since it read that stamp.
 		var lease vfs.Lease
@@ -89,7 +89,7 @@ func (in *input) useUnchanged(use func(*input) error) error {
 	if errors.Is(err, vfs.ErrHasWriter) {
 		quietTime = maxQuietTime
 	}
-	return newFrozenFile(in.file).useInstants(in, quietTime, func(frozen *input) error {
+	return newFrozenFile(in.File).useInstants(in, quietTime, func(frozen *Input) error {
 		if err := in.checkUnchanged(); err != nil {
 			return err
 		}
@@ -100,17 +100,17 @@ func (in *input) useUnchanged(use func(*input) error) error {
 
 // useFrozen calls use with the input as it was at one instant. If a block is overwritten before use has read
 // it, useFrozen repeats the call with a later instant.
-func (in *input) useFrozen(use func(*input) error) error {
-	return newFrozenFile(in.file).useInstants(in, maxQuietTime, use)
+func (in *Input) useFrozen(use func(*Input) error) error {
+	return newFrozenFile(in.File).useInstants(in, maxQuietTime, use)
 }
 
 // useInstants implements useFrozen. The first capture must stay valid for quietTime.
-func (f *frozenFile) useInstants(in *input, quietTime time.Duration, use func(*input) error) (err error) {
+func (f *frozenFile) useInstants(in *Input, quietTime time.Duration, use func(*Input) error) (err error) {
 	for attempt := range maxFreezeCount {
 		if err := f.findInstant(in, quietTime, attempt > 0); err != nil {
 			return err
 		}
-		err = use(&input{Request: in.Request, ctx: in.ctx, file: f, info: f.info, isDatabase: in.isDatabase})
+		err = use(&Input{Request: in.Request, Context: in.Context, File: f, Info: f.info, IsDatabase: in.IsDatabase})
 		if !errors.Is(err, errBlockChanged) {
 			break
 		}
@@ -119,8 +119,8 @@ func (f *frozenFile) useInstants(in *input, quietTime time.Duration, use func(*i
 }
 
 // findInstant makes the first read of a copy, and repeats it while its check fails.
-func (f *frozenFile) findInstant(in *input, quietTime time.Duration, isRetry bool) (err error) {
-	maxHashedBytes := f.hashedBytes + max(maxFreezeCount*in.info.Size(), minRepeatBytes)
+func (f *frozenFile) findInstant(in *Input, quietTime time.Duration, isRetry bool) (err error) {
+	maxHashedBytes := f.hashedBytes + max(maxFreezeCount*in.Info.Size(), minRepeatBytes)
 	for attempt := 0; attempt < maxCaptureCount && f.hashedBytes < maxHashedBytes; attempt++ {
 		if (isRetry || attempt > 0) && f.prepareRetry != nil {
 			f.prepareRetry()
@@ -131,7 +131,7 @@ func (f *frozenFile) findInstant(in *input, quietTime time.Duration, isRetry boo
 				return err
 			}
 		}
-		if err = f.hashBlocks(in.ctx, check); err == nil {
+		if err = f.hashBlocks(in.Context, check); err == nil {
 			err = f.captureInstant(quietTime, check)
 		}
 		if !errors.Is(err, snapshot.ErrCommitted) {
@@ -159,7 +159,7 @@ func (f *frozenFile) hashBlocks(ctx context.Context, check func() error) error {
 			return err
 		}
 		f.hashedBytes += int64(len(data))
-		for block := range slices.Chunk(data[:len(data)-len(data)%frozenBlockBytes], frozenBlockBytes) {
+		for block := range slices.Chunk(data[:len(data)-len(data)%FrozenBlockBytes], FrozenBlockBytes) {
 			hashes = append(hashes, maphash.Bytes(f.seed, block))
 		}
 	}
@@ -181,7 +181,7 @@ func (f *frozenFile) selectVolatileBlocks(previousHashes []uint64) {
 		}
 	}
 	for _, index := range slices.Concat([]int{0, len(f.hashes) - 1}, changed, following) {
-		if len(f.volatile) < maxCapturedBytes/frozenBlockBytes {
+		if len(f.volatile) < maxCapturedBytes/FrozenBlockBytes {
 			f.volatile[index] = nil
 		}
 	}
@@ -247,9 +247,9 @@ func (f *frozenFile) allocateRuns() (runs []blockRun) {
 		for blockCount < len(indexes) && indexes[blockCount] == indexes[0]+blockCount {
 			blockCount++
 		}
-		run := blockRun{indexes[0], make([]byte, blockCount*frozenBlockBytes)}
+		run := blockRun{indexes[0], make([]byte, blockCount*FrozenBlockBytes)}
 		for position, index := range indexes[:blockCount] {
-			f.volatile[index] = run.data[position*frozenBlockBytes:][:frozenBlockBytes]
+			f.volatile[index] = run.data[position*FrozenBlockBytes:][:FrozenBlockBytes]
 		}
 		runs, indexes = append(runs, run), indexes[blockCount:]
 	}
@@ -258,13 +258,13 @@ func (f *frozenFile) allocateRuns() (runs []blockRun) {
 
 // readTail sets f.tail and f.info.
 func (f *frozenFile) readTail() (err error) {
-	for sizeBytes := 2 * frozenBlockBytes; sizeBytes <= maxCapturedBytes; sizeBytes *= 4 {
+	for sizeBytes := 2 * FrozenBlockBytes; sizeBytes <= maxCapturedBytes; sizeBytes *= 4 {
 		if f.tail, err = f.readSource(slices.Grow(f.tail[:0], sizeBytes)[:sizeBytes], len(f.hashes)); err != nil {
 			return err
 		}
 		if len(f.tail) < sizeBytes {
 			info, err := f.File.Stat()
-			f.info = resizedInfo{info, int64(len(f.hashes))*frozenBlockBytes + int64(len(f.tail))}
+			f.info = resizedInfo{info, int64(len(f.hashes))*FrozenBlockBytes + int64(len(f.tail))}
 			return err
 		}
 	}
@@ -287,7 +287,7 @@ func (f *frozenFile) matchCapture(runs []blockRun) (bool, error) {
 
 // readSource reads into data from the start of a block. The result is shorter than data if the file ends.
 func (f *frozenFile) readSource(data []byte, blockIndex int) ([]byte, error) {
-	readBytes, err := f.File.ReadAt(data, int64(blockIndex)*frozenBlockBytes)
+	readBytes, err := f.File.ReadAt(data, int64(blockIndex)*FrozenBlockBytes)
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
@@ -305,12 +305,12 @@ func (f *frozenFile) ReadAt(data []byte, offset int64) (totalBytes int, _ error)
 		if position >= f.info.Size() {
 			return totalBytes, io.EOF
 		}
-		firstIndex := min(int(position/frozenBlockBytes), len(f.hashes))
-		skippedBytes := int(position - int64(firstIndex)*frozenBlockBytes)
+		firstIndex := min(int(position/FrozenBlockBytes), len(f.hashes))
+		skippedBytes := int(position - int64(firstIndex)*FrozenBlockBytes)
 		content := f.tail
 		if firstIndex < len(f.hashes) {
-			neededCount := (skippedBytes+len(data)-totalBytes-1)/frozenBlockBytes + 1
-			content = scratch[:frozenBlockBytes*min(neededCount, len(f.hashes)-firstIndex, len(scratch)/frozenBlockBytes)]
+			neededCount := (skippedBytes+len(data)-totalBytes-1)/FrozenBlockBytes + 1
+			content = scratch[:FrozenBlockBytes*min(neededCount, len(f.hashes)-firstIndex, len(scratch)/FrozenBlockBytes)]
 			if err := f.readBlocks(content, firstIndex); err != nil {
 				return totalBytes, err
 			}
@@ -326,8 +326,8 @@ func (f *frozenFile) readBlocks(data []byte, firstIndex int) error {
 	if err != nil {
 		return err
 	}
-	for start := 0; start < len(data); start += frozenBlockBytes {
-		index, end := firstIndex+start/frozenBlockBytes, start+frozenBlockBytes
+	for start := 0; start < len(data); start += FrozenBlockBytes {
+		index, end := firstIndex+start/FrozenBlockBytes, start+FrozenBlockBytes
 		if captured, isVolatile := f.volatile[index]; isVolatile {
 			copy(data[start:end], captured)
 		} else if end > len(present) || maphash.Bytes(f.seed, data[start:end]) != f.hashes[index] {
