@@ -72,6 +72,7 @@ func (s *Store) deliverVerified() {
 			break
 		}
 		s.describeQueue(queue)
+		s.deliveries.AdmitPinsBeside(queue)
 		batch, waiting := s.deliveries.PlanBatch(queue)
 		batch = s.deferPinned(batch)
 		s.deliveries.PublishBatch(batch)

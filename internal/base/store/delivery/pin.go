@@ -46,9 +46,9 @@ func (p *pin) blocksDelivery(d *Delivery) bool {
 }
 
 // UsePinned calls use with the entry of a delivered file, which stays where [Registry.LocateFile] says
-// until use returns. Calls for one file must not overlap.
-func (r *Registry) UsePinned(id manifest.FileID, use func(*history.Entry) error) error {
-	p, err := r.pinFile(id)
+// until use returns. Calls for one file must not overlap. path is that of the file, or zero.
+func (r *Registry) UsePinned(id manifest.FileID, path history.PathKey, use func(*history.Entry) error) error {
+	p, err := r.pinFile(id, path)
 	if p == nil {
 		return err
 	}
@@ -64,9 +64,9 @@ func (r *Registry) UsePinned(id manifest.FileID, use func(*history.Entry) error)
 }
 
 // pinFile returns nil if the history lacks id.
-func (r *Registry) pinFile(id manifest.FileID) (*pin, error) {
-	r.treeMutex.Lock()
-	defer r.treeMutex.Unlock()
+func (r *Registry) pinFile(id manifest.FileID, path history.PathKey) (*pin, error) {
+	isBesideBatch, unlock := r.treeMutex.lockPath(path)
+	defer unlock()
 	if err := r.layout.CheckMounted(r.fs); err != nil { // a hook takes a missing file for one that it has moved
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func (r *Registry) pinFile(id manifest.FileID) (*pin, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	p := &pin{entry: entry}
-	if slices.ContainsFunc(r.renamed, p.blocksDelivery) {
+	if !isBesideBatch && slices.ContainsFunc(r.renamed, p.blocksDelivery) {
 		return nil, errors.New("a newer version has the file's path and is not yet in the history")
 	}
 	r.pins = append(r.pins, p)
@@ -85,8 +85,8 @@ func (r *Registry) pinFile(id manifest.FileID) (*pin, error) {
 }
 
 func (r *Registry) unpinFile(p *pin) {
-	r.treeMutex.Lock() // A plan that was made during the run must still find the pin.
-	defer r.treeMutex.Unlock()
+	_, unlock := r.treeMutex.lockPath(p.entry.PathKey()) // A plan that was made during the run must still find the pin.
+	defer unlock()
 	r.mutex.Lock()
 	r.pins = slices.DeleteFunc(r.pins, func(other *pin) bool { return other == p })
 	r.mutex.Unlock()

@@ -67,7 +67,7 @@ type Registry struct {
 	resends            resendRequests
 	editedVersions     sync.Map // the IDs for which mayBeEdited was true
 
-	treeMutex sync.Mutex  // held while the output tree, the history or the intents change
+	treeMutex treeLock    // held while the output tree, the history or the intents change
 	renamed   []*Delivery // not yet durably in the history; guarded by treeMutex
 
 	mutex         sync.Mutex    // guards the fields below; taken after every other lock

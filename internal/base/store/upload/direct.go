@@ -18,6 +18,8 @@ const (
 	urgentShare = 4
 	// largeRunCount files that exceed the window are uploaded at once.
 	largeRunCount = 4
+	// maxRemovingCount runs may wait for the save that precedes a removal. They take no slot, so slow fsyncs do not idle the link.
+	maxRemovingCount = 1024
 )
 
 var (
@@ -47,16 +49,16 @@ type Uploader interface {
 
 // hasFreeSlot reports whether a run may start.
 func (n *Notifier) hasFreeSlot(isUrgent bool) bool {
-	direct, limit := n.options.Direct, n.options.Concurrency
+	direct, limit, uploadingCount := n.options.Direct, n.options.Concurrency, len(n.runs)-n.removingCount
 	switch {
 	case direct == nil:
 		return len(n.runs) < limit
-	case n.hasOutage:
+	case n.hasOutage || n.removingCount >= maxRemovingCount:
 		return false
 	case isUrgent:
-		return len(n.runs) <= limit+limit/urgentShare
+		return uploadingCount <= limit+limit/urgentShare
 	}
-	return len(n.runs) < limit && n.runningBytes < 2*direct.GetWindowBytes()
+	return uploadingCount < limit && n.runningBytes < 2*direct.GetWindowBytes()
 }
 
 // computeLoad returns what the run for entry adds to runningBytes.
@@ -90,6 +92,9 @@ func (r *run) removeArchived(entry *history.Entry, location string, stamp vfs.St
 	if r.options.Direct == nil || !r.options.Direct.RemovesFiles {
 		return nil
 	}
+	r.removingCount++
+	defer func() { r.removingCount-- }()
+	r.runEnded.Notify()
 	r.deliveries.MarkUploading(entry.ID, true)
 	r.archival.shareUploaded(r.notified)
 	r.withoutLock(func() { err = r.saveArchival() })

@@ -2,8 +2,6 @@ package upload
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"courier/internal/custody"
@@ -11,6 +9,14 @@ import (
 	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
 )
+
+// slotState decides whether another run may start. It belongs to the notifier.
+type slotState struct {
+	running       custody.IDSet // the keys of Notifier.runs
+	runningBytes  int64
+	removingCount int
+	hasOutage     bool
+}
 
 // dispatchRuns keeps up to [Hook.Concurrency] runs going and saves their results, until ctx ends.
 func (n *Notifier) dispatchRuns(ctx context.Context) {
@@ -79,9 +85,7 @@ func (n *Notifier) waitForEvent(ctx context.Context, saveDueAt time.Time) {
 	})
 }
 
-func (n *Notifier) listRunning() custody.IDSet {
-	return custody.NewIDSet(slices.Collect(maps.Keys(n.runs))...)
-}
+func (n *Notifier) listRunning() custody.IDSet { return n.running }
 
 // startRuns fills the free slots with urgent files, then with due retries, and then with the other files.
 func (n *Notifier) startRuns(ctx context.Context) {
@@ -139,7 +143,7 @@ func (n *Notifier) startRun(ctx context.Context, id manifest.FileID, retryDelay 
 		}
 		r.path, loadBytes = entry.PathKey(), n.computeLoad(entry)
 	}
-	n.runningBytes += loadBytes
+	n.running, n.runningBytes = n.running.Union(custody.NewIDSet(id)), n.runningBytes+loadBytes
 	if last := len(n.idleMonitors) - 1; last >= 0 {
 		r.monitor, n.idleMonitors = n.idleMonitors[last], n.idleMonitors[:last]
 	}
@@ -160,7 +164,7 @@ func (n *Notifier) startRun(ctx context.Context, id manifest.FileID, retryDelay 
 			r.attemptFile(ctx)
 		}
 		delete(n.runs, id)
-		n.runningBytes -= loadBytes
+		n.running, n.runningBytes = n.running.Subtract(custody.NewIDSet(id)), n.runningBytes-loadBytes
 		n.idleMonitors = append(n.idleMonitors, r.monitor)
 		close(r.ended)
 		n.runEnded.Notify()

@@ -75,10 +75,9 @@ type Notifier struct {
 	runEnded          concurrency.Signal
 	archivalSaveMutex sync.Mutex // taken before mutex
 
-	mutex        sync.Mutex // guards the fields below, and is free during every slow step of a run
-	runs         map[manifest.FileID]*run
-	runningBytes int64
-	hasOutage    bool
+	mutex sync.Mutex // guards the fields below, and is free during every slow step of a run
+	runs  map[manifest.FileID]*run
+	slotState
 	markers      heldMarkers
 	idleMonitors []*vfs.ChangeMonitor
 	lastErr      error // since the last update of status

@@ -136,7 +136,7 @@ func (r *run) notifyFile(ctx context.Context) (isUnconfirmed bool, err error) {
 // usePinned frees mutex while it waits for a batch of deliveries.
 func (r *run) usePinned(use func(*history.Entry) error) (err error) {
 	r.withoutLock(func() {
-		err = r.deliveries.UsePinned(r.id, func(entry *history.Entry) error {
+		err = r.deliveries.UsePinned(r.id, r.path, func(entry *history.Entry) error {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			return use(entry)
