@@ -141,18 +141,20 @@ func (s *Service) streamEvents(ctx context.Context, query api.EventQuery, emit f
 }
 
 func (s *Service) describeEvents(group []events.Event) ([]api.Event, error) {
+	var ids custody.IDSetBuilder
+	for _, event := range group {
+		ids.AddRange(event.ID, 1)
+	}
+	entries, err := s.history.GetEntries(ids.Build())
+	if err != nil {
+		return nil, fmt.Errorf("describe the events from %s: %w", group[0].Cursor, err)
+	}
 	described := make([]api.Event, len(group))
 	for index, event := range group {
 		d := &described[index]
 		*d = api.Event{Cursor: event.Cursor.String(), Type: event.Type.String(), Time: event.Time.UTC(), ID: event.ID.String(), Path: api.Path(event.Path)}
-		var entry *history.Entry
-		if event.Type != events.Expired {
-			var err error
-			if entry, err = s.history.GetEntry(event.ID); err != nil {
-				return nil, fmt.Errorf("describe event %s: %w", d.Cursor, err)
-			}
-		}
-		if entry == nil { // also if both replicas of the history have lost it
+		entry := entries[event.ID]
+		if entry == nil || event.Type == events.Expired { // Both replicas of the history may have lost it.
 			d.Station = s.GetNodeName(event.ID.Station)
 			continue
 		}

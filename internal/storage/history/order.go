@@ -12,18 +12,11 @@ import (
 func (h *History) VisitInCommitOrder(ids custody.IDSet, visit func(*Entry)) error {
 	h.logsMutex.RLock() // A repair changes the offsets.
 	defer h.logsMutex.RUnlock()
-	var offsets []int64
-	for first, last := range ids.Ranges() {
-		for sequence := int64(first.Sequence); sequence <= int64(last.Sequence); sequence += segmentRows {
-			first.Sequence = uint32(sequence)
-			var err error
-			if offsets, err = h.appendOffsets(offsets, first, int(min(int64(last.Sequence)-sequence+1, segmentRows))); err != nil {
-				return err
-			}
-		}
+	offsets, err := h.listOffsets(ids)
+	if err != nil {
+		return err
 	}
-	slices.Sort(offsets)
-	for _, offset := range slices.Compact(offsets) { // During an update, an entry is both recent and in the table.
+	for _, offset := range offsets {
 		entry, err := h.index.readEntry(offset)
 		if err != nil {
 			return h.noteDamage(err)
@@ -31,6 +24,56 @@ func (h *History) VisitInCommitOrder(ids custody.IDSet, visit func(*Entry)) erro
 		visit(entry)
 	}
 	return nil
+}
+
+// GetEntries is [History.GetEntry] for each of ids that has an entry, in a fraction of the time.
+func (h *History) GetEntries(ids custody.IDSet) (map[manifest.FileID]*Entry, error) {
+	stored, isOwner, err := h.readOwners(ids)
+	entries := make(map[manifest.FileID]*Entry, len(stored))
+	for index := 0; index < len(stored) && err == nil; index++ {
+		if id := stored[index].ID; isOwner[index] {
+			entries[id] = stored[index].Entry
+		} else {
+			entries[id], err = h.GetEntry(id)
+		}
+	}
+	return entries, err
+}
+
+// readOwners returns the first entries of ids, and which of them are certainly the latest of their paths.
+func (h *History) readOwners(ids custody.IDSet) (entries []storedEntry, isOwner []bool, err error) {
+	const lookupsPerLock = 256
+	h.logsMutex.RLock()
+	defer h.logsMutex.RUnlock()
+	offsets, err := h.listOffsets(ids)
+	if err == nil {
+		entries, err = h.index.readEntries(offsets)
+	}
+	for start := 0; start < len(entries) && err == nil; start += lookupsPerLock {
+		h.mutex.RLock()
+		err = h.index.table.transact(func(tx *database.Tx) error {
+			for _, entry := range entries[start:min(start+lookupsPerLock, len(entries))] {
+				isRecent := slices.ContainsFunc(h.index.recent, func(r *recentEntries) bool { return r.byPath[entry.PathKey()].firstOffset != 0 })
+				isOwner = append(isOwner, !isRecent && entry.Outcome == Delivered &&
+					tx.QueryInt("SELECT owner_position FROM paths WHERE station = ? AND path = ?", entry.ID.Station, entry.Path) == entry.offset)
+			}
+			return nil
+		})
+		h.mutex.RUnlock()
+	}
+	return entries, append(isOwner, make([]bool, len(entries)-len(isOwner))...), h.noteDamage(err) // There may be no table yet.
+}
+
+// listOffsets returns the offsets of the first entries of ids in ascending order. It requires logsMutex.
+func (h *History) listOffsets(ids custody.IDSet) (offsets []int64, err error) {
+	for first, last := range ids.Ranges() {
+		for sequence := int64(first.Sequence); sequence <= int64(last.Sequence) && err == nil; sequence += segmentRows {
+			first.Sequence = uint32(sequence)
+			offsets, err = h.appendOffsets(offsets, first, int(min(int64(last.Sequence)-sequence+1, segmentRows)))
+		}
+	}
+	slices.Sort(offsets)
+	return slices.Compact(offsets), err // During an update, an entry is both recent and in the table.
 }
 
 // appendOffsets appends the offsets of the first entries of count consecutive IDs. It keeps appends waiting meanwhile.
