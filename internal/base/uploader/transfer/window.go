@@ -11,19 +11,22 @@ const (
 	minWindowBytes     = 256 << 10
 	initialWindowBytes = 16 << 20
 	maxWindowBytes     = 512 << 20
-	// A part that takes less than fastDuration enlarges a full window, and one that takes more than slowDuration halves it.
-	fastDuration = 8 * time.Second
-	slowDuration = 20 * time.Second
+	// The horizon is twice the shortest time of a large part, within these limits.
+	minHorizon, maxHorizon = 4 * time.Second, 10 * time.Second
+	minLargePartBytes      = 1 << 20
+	// forgettingParts make the shortest time grow by a factor of about e, so that it follows a link that has become slower.
+	forgettingParts = 200
 )
 
-// A Window limits the bytes in flight to about 10 to 20 seconds of the link. That fills a link with a long round trip,
-// and bounds both what an outage discards and what an urgent file competes with. It is safe for concurrent use.
+// A Window limits the bytes in flight to what the link carries within a horizon. That fills a link with a long round trip,
+// and bounds what an outage discards and what an urgent file competes with. More connections would only starve each other.
+// It is safe for concurrent use.
 type Window struct {
 	mutex         sync.Mutex
 	limitBytes    int64
 	inFlightBytes int64
 	sentBytes     int64
-	reducedAt     time.Time
+	horizon       time.Duration
 	queue         []*waiter
 }
 
@@ -33,7 +36,7 @@ type waiter struct {
 }
 
 // NewWindow returns a window that knows nothing of its link.
-func NewWindow() *Window { return &Window{limitBytes: initialWindowBytes} }
+func NewWindow() *Window { return &Window{limitBytes: initialWindowBytes, horizon: maxHorizon} }
 
 // GetLimit returns the present limit in bytes.
 func (w *Window) GetLimit() int64 {
@@ -67,8 +70,8 @@ func (w *Window) reserve(ctx context.Context, sizeBytes int64, isUrgent bool) (r
 	w.mutex.Unlock()
 	select {
 	case <-self.admitted:
-		startedAt := time.Now()
-		return func(isSent bool) { w.release(sizeBytes, startedAt, isSent) }, nil
+		startedAt, earlierBytes := time.Now(), w.CountSentBytes()
+		return func(isSent bool) { w.release(sizeBytes, isSent, time.Since(startedAt), earlierBytes) }, nil
 	case <-ctx.Done():
 	}
 	w.mutex.Lock()
@@ -89,17 +92,24 @@ func (w *Window) admitWaiters() {
 	}
 }
 
-func (w *Window) release(sizeBytes int64, startedAt time.Time, isSent bool) {
+// release takes the bytes that have arrived during a part, which began after earlierBytes, for a sample of the link's rate.
+// A quick part may have had little company, so its sample can only raise the limit.
+func (w *Window) release(sizeBytes int64, isSent bool, duration time.Duration, earlierBytes int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	switch duration := time.Since(startedAt); {
-	case duration > slowDuration && startedAt.After(w.reducedAt):
-		w.limitBytes, w.reducedAt = max(min(w.limitBytes, w.inFlightBytes)/2, minWindowBytes), time.Now()
-	case duration < fastDuration && isSent && 2*w.inFlightBytes >= w.limitBytes:
-		w.limitBytes = min(w.limitBytes+sizeBytes, maxWindowBytes)
+	defer w.admitWaiters()
+	w.inFlightBytes -= sizeBytes
+	if !isSent {
+		if duration > w.horizon { // The link may fail sooner than it can carry the window.
+			w.limitBytes = max(w.limitBytes/2, minWindowBytes)
+		}
+		return
 	}
-	if w.inFlightBytes -= sizeBytes; isSent {
-		w.sentBytes += sizeBytes
+	if w.sentBytes += sizeBytes; sizeBytes >= minLargePartBytes {
+		w.horizon = min(max(min(2*duration, w.horizon+w.horizon/forgettingParts), minHorizon), maxHorizon)
 	}
-	w.admitWaiters()
+	sampleBytes := int64(min(float64(w.sentBytes-earlierBytes)*w.horizon.Seconds()/max(duration.Seconds(), 1e-3), maxWindowBytes))
+	if duration > w.horizon || sampleBytes > w.limitBytes {
+		w.limitBytes = max(min(sampleBytes, w.limitBytes+2*sizeBytes), minWindowBytes) // A small part can coincide with the end of a large one.
+	}
 }
