@@ -93,7 +93,7 @@ func (w *Window) admitWaiters() {
 }
 
 // release takes the bytes that have arrived during a part, which began after earlierBytes, for a sample of the link's rate.
-// A quick part may have had little company, so its sample can only raise the limit.
+// Only a slow part lowers the limit. Another may have had little company, and its sample is noisy.
 func (w *Window) release(sizeBytes int64, isSent bool, duration time.Duration, earlierBytes int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -109,7 +109,7 @@ func (w *Window) release(sizeBytes int64, isSent bool, duration time.Duration, e
 		w.horizon = min(max(min(2*duration, w.horizon+w.horizon/forgettingParts), minHorizon), maxHorizon)
 	}
 	sampleBytes := int64(min(float64(w.sentBytes-earlierBytes)*w.horizon.Seconds()/max(duration.Seconds(), 1e-3), maxWindowBytes))
-	if duration > w.horizon || sampleBytes > w.limitBytes {
+	if 2*duration > 3*w.horizon || sampleBytes > w.limitBytes {
 		w.limitBytes = max(min(sampleBytes, w.limitBytes+2*sizeBytes), minWindowBytes) // A small part can coincide with the end of a large one.
 	}
 }
