@@ -27,7 +27,9 @@ func TestUploaderArchivesEveryFileOnceThroughAnOutageAndKills(t *testing.T) {
 			proxy, testFleet := uploadertest.StartProxy(t, server.Address), clitest.NewFleet(t)
 			remote := server.NewRemote(t, proxy.Address)
 			remote.Settings.RemoveLocal, remote.Settings.Concurrency = true, 16
+			proxy.SetDown(true)
 			base := testFleet.Base.Configure(func(settings *config.Config) { settings.Upload = &remote.Settings }).Start()
+			clitest.WaitUntil(t, "the outage is reported before any delivery", func() bool { return hasUploadWarning(base) })
 			station := testFleet.AddNode("station", "station").Start()
 			source, expected := filepath.Join(t.TempDir(), "data"), map[string]string{}
 			for index := range 300 {
@@ -38,12 +40,11 @@ func TestUploaderArchivesEveryFileOnceThroughAnOutageAndKills(t *testing.T) {
 				expected["files/station/data/"+name] = readText(t, clitest.WriteRandomFile(t, filepath.Join(source, name), sizeBytes))
 			}
 
-			proxy.SetDown(true)
 			station.Send(source)
 			station.Visit(base)
 			clitest.WaitUntil(t, "the outage is reported", func() bool {
 				status := base.GetStatus()
-				return hasUploadWarning(base) && status.UnarchivedFiles == len(expected) && status.Upload.BacklogBytes > 24<<20
+				return strings.Contains(base.ReadLog(), "uploads are paused") && status.UnarchivedFiles == len(expected) && status.Upload.BacklogBytes > 24<<20
 			})
 			if log := base.ReadLog(); strings.Count(log, "uploads are paused") != 1 || strings.Contains(log, "upload failed") || strings.Contains(log, uploadertest.SecretKey) {
 				t.Errorf("the log does not have one line for the outage, or has a secret:\n%s", log)

@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"courier/internal/api"
 	"courier/internal/base/store"
+	"courier/internal/base/store/upload"
 	"courier/internal/base/uploader"
 	"courier/internal/custody"
 	"courier/internal/format/display"
 	"courier/internal/node"
+	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
 )
 
@@ -23,8 +26,21 @@ type uploadMeter struct {
 	backlog      custody.IDSet
 	backlogBytes int64
 
+	startErr atomic.Pointer[error] // of checkUploader
+
 	mutex sync.Mutex
 	uploader.Meter
+}
+
+// checkUploader probes the remote until that succeeds or ctx ends, so that a wrong setting shows before the first delivery.
+func (s *Service) checkUploader(ctx context.Context) {
+	for backoff := (concurrency.Backoff{Min: time.Second, Max: upload.MaxNotificationRetry}); ctx.Err() == nil; {
+		err := s.uploader.CheckRemote(ctx)
+		if s.uploadMeter.startErr.Store(&err); err == nil {
+			return
+		}
+		pauseAndWait(ctx, backoff.NextDelay(), nil)
+	}
 }
 
 // sampleUploads feeds s.uploadMeter until ctx ends. It sleeps while nothing changes.
@@ -32,6 +48,9 @@ func (s *Service) sampleUploads(ctx context.Context) {
 	if s.uploader == nil {
 		return
 	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { s.checkUploader(ctx) })
 	m := &s.uploadMeter
 	for ctx.Err() == nil {
 		var changed <-chan struct{}
@@ -58,7 +77,7 @@ func (s *Service) sampleUploads(ctx context.Context) {
 func (s *Service) addUploadStatus(status *api.Status, summary store.Summary) {
 	pending, growingErr := display.FormatCount(summary.UnnotifiedFiles, "file"), s.growingUploadErr.Load()
 	hasGrowingErr := growingErr != nil && *growingErr != nil
-	switch {
+	switch startErr := s.uploadMeter.startErr.Load(); {
 	case summary.NotifyErr != nil && s.uploader == nil:
 		status.AddWarning("delivery_hook_failed", "the delivery hook is pending for %s: %v", pending, summary.NotifyErr)
 	case summary.NotifyErr != nil:
@@ -67,15 +86,17 @@ func (s *Service) addUploadStatus(status *api.Status, summary store.Summary) {
 		status.AddWarning("delivery_hook_failed", "the delivery hook failed for the growing file %v", *growingErr)
 	case hasGrowingErr:
 		status.AddWarning("upload_failed", "the upload failed for the growing file %v", *growingErr)
+	case startErr != nil && *startErr != nil && s.uploader.GetTotals() == uploader.Totals{}:
+		status.AddWarning("upload_failed", "%v", *startErr)
 	}
 	if s.uploader == nil {
 		return
 	}
 	s.uploadMeter.mutex.Lock()
 	defer s.uploadMeter.mutex.Unlock()
-	upload, isGrowing := s.uploadMeter.Summarize()
-	upload.URL, status.Upload = s.Config.Upload.URL, &upload
+	progress, isGrowing := s.uploadMeter.Summarize()
+	progress.URL, status.Upload = s.Config.Upload.URL, &progress
 	if isGrowing {
-		status.AddWarning("upload_behind", "the upload backlog has grown for %s: %s", display.FormatDuration(uploader.GrowthPeriod), upload.Describe())
+		status.AddWarning("upload_behind", "the upload backlog has grown for %s: %s", display.FormatDuration(uploader.GrowthPeriod), progress.Describe())
 	}
 }

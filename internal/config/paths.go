@@ -33,6 +33,11 @@ func (c *Config) CheckPaths(fileSystem vfs.FS, nodeDirectory string, role fleet.
 	if c.Upload != nil && role != fleet.RoleBase {
 		return newKeyError("upload", "only the base uploads files, and this node is a %s", role)
 	}
+	if c.Upload != nil {
+		if err := c.Upload.ResolvePaths(nodeDirectory).checkFiles(fileSystem); err != nil {
+			return err
+		}
+	}
 	for index, watch := range c.Watches {
 		if err := checkWatchedDirectory(fileSystem, nodeDirectory, watch.Directory); err != nil {
 			return newKeyError(fmt.Sprintf("watch[%d].directory", index), "%v", err)

@@ -5,7 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
+
+	"courier/internal/storage/vfs"
 )
 
 // The schemes of [Upload.URL].
@@ -33,14 +37,26 @@ type Upload struct {
 // GetConcurrency applies the default.
 func (u *Upload) GetConcurrency() int { return cmp.Or(u.Concurrency, DefaultUploadConcurrency) }
 
-// ResolvePaths returns u with its files relative to nodeDirectory.
+// ResolvePaths returns u with its files relative to nodeDirectory, or to the home directory after "~/".
 func (u Upload) ResolvePaths(nodeDirectory string) Upload {
 	for _, path := range []*string{&u.IdentityFile, &u.PasswordFile, &u.KnownHostsFile} {
-		if *path != "" {
+		if rest, isInHome := strings.CutPrefix(*path, "~/"); isInHome {
+			home, _ := os.UserHomeDir() // Without one, the file is not found.
+			*path = filepath.Join(home, rest)
+		} else if *path != "" {
 			*path = ResolvePath(nodeDirectory, *path)
 		}
 	}
 	return u
+}
+
+func (u Upload) checkFiles(fileSystem vfs.FS) error {
+	for _, setting := range [][2]string{{"identity_file", u.IdentityFile}, {"password_file", u.PasswordFile}, {"known_hosts_file", u.KnownHostsFile}} {
+		if _, err := fileSystem.Stat(setting[1]); setting[1] != "" && err != nil {
+			return newKeyError("upload."+setting[0], "%v", err)
+		}
+	}
+	return nil
 }
 
 // ParseURL takes the path as it is written, as the AWS command line does. No error quotes the URL, which may have a password.

@@ -121,7 +121,7 @@ func TestRealServers(t *testing.T) {
 			for name, test := range map[string]func(*remoteTest){
 				"versions": testVersions, "names": testNames, "conflicts": testConflicts, "changed file": testChangedFile, "growing file": testGrowingFile,
 				"outage": testOutage, "deposed leader": testDeposedLeader, "damage in transit": testDamageInTransit, "other base": testOtherBase,
-				"concurrency": testConcurrency,
+				"concurrency": testConcurrency, "cut small file": testCutSmallFile,
 			} {
 				t.Run(name, func(t *testing.T) { test(newRemoteTest(t, server)) })
 			}
@@ -231,6 +231,24 @@ func testOutage(x *remoteTest) {
 	if records, err := os.ReadDir(filepath.Join(x.directory, "parts")); len(records) > 0 || err != nil {
 		x.Errorf("the base keeps the progress %v (error %v), expected none", records, err)
 	}
+}
+
+func testCutSmallFile(x *remoteTest) {
+	content := generateContent(5, 6<<20)
+	file := x.deliver("log", content)
+	x.upload(x.deliver("log", "old"))
+	x.proxy.Intercept(func(_ []byte, sentBytes int64) {
+		if sentBytes > 3<<20 {
+			x.proxy.SetDown(true)
+		}
+	})
+	if err := x.uploader.UploadFile(x.Context(), file, false); !errors.Is(err, upload.ErrUnavailable) || x.ReadFiles()["files/north/log"] != "old" {
+		x.Fatalf("the cut upload returned %v, expected ErrUnavailable and an unchanged file", err)
+	}
+	x.proxy.Intercept(nil)
+	x.proxy.SetDown(false)
+	x.upload(file)
+	x.expectFiles("files/north/log", content, "versions/*/log", "old")
 }
 
 // testDeposedLeader pauses a leader just after its last confirmation. Its successor restores the content that it saw.

@@ -126,7 +126,7 @@ func (r *Remote) Prepare(ctx context.Context) error {
 	}
 	if s.hasConditions, err = s.probeConditions(ctx); err != nil {
 		s.transport.CloseIdleConnections()
-		return err
+		return fmt.Errorf("write a probe to the bucket %q: %w", r.bucket, err)
 	}
 	r.Close()
 	r.session.Store(s)

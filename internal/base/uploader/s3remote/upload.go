@@ -38,7 +38,10 @@ func (r *Remote) Upload(ctx context.Context, file *transfer.File) error {
 		r.Abort(ctx, file.Name, file.Progress.UploadID)
 		file.Progress.Discard()
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("write the key %q: %w", u.key, err)
+	}
+	return nil
 }
 
 type upload struct {

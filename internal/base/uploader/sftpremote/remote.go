@@ -46,6 +46,7 @@ type Remote struct {
 	// root is absolute. The first Prepare that succeeds sets it.
 	root         string
 	hasChecksums atomic.Bool
+	abandoned    sync.Map // the IDs of the uploads that an outage has kept from being aborted
 
 	checksums, largeChecksums batcher[string]
 	directorySyncs            batcher[error]
@@ -98,7 +99,16 @@ func (r *Remote) Prepare(ctx context.Context) error {
 		return err
 	}
 	r.hasChecksums.Store(digest == fmt.Sprintf("%x", sha256.Sum256([]byte(probe))))
-	return r.Remove(ctx, r.sessionName+"/probe")
+	uploadIDs := []string{"probe"}
+	for uploadID := range r.abandoned.Range {
+		r.abandoned.Delete(uploadID)
+		uploadIDs = append(uploadIDs, uploadID.(string))
+	}
+	concurrency.RunEach(maxRequestCount, uploadIDs, func(uploadID string) error {
+		r.Abort(ctx, "", uploadID)
+		return nil
+	})
+	return nil
 }
 
 // findRoot does not create the directory, which would hide a typing error or an unmounted disk.
@@ -171,7 +181,9 @@ func (r *Remote) Remove(ctx context.Context, name string) error {
 
 // Abort implements [transfer.Remote].
 func (r *Remote) Abort(ctx context.Context, _, uploadID string) {
-	_ = r.Remove(ctx, r.sessionName+"/"+path.Base(uploadID))
+	if r.Remove(ctx, r.sessionName+"/"+path.Base(uploadID)) != nil {
+		r.abandoned.Store(uploadID, nil)
+	}
 }
 
 // Close implements [transfer.Remote].

@@ -15,26 +15,37 @@ const (
 	// MinStallTimeout is how long a connection may carry nothing in either direction, unless the link has proven slower.
 	MinStallTimeout = 30 * time.Second
 	maxStallTimeout = 16 * time.Minute
+	// An extension lasts for extensionFactor timeouts, which bounds the time that a slow link loses to stalls.
+	extensionFactor = 60
 )
 
 // A Dialer makes connections that fail when they stall. No upload has a total timeout, so a large file can take any time.
 // A deep buffer on a slow link can hide the progress, so the timeout adapts. The zero value is ready.
 type Dialer struct {
-	doublingCount atomic.Int32
-	hasStalled    atomic.Bool
+	stalledAt atomic.Pointer[time.Time]
+	extension atomic.Pointer[timeoutExtension]
+}
+
+type timeoutExtension struct {
+	timeout time.Duration
+	endsAt  time.Time
 }
 
 func (d *Dialer) getStallTimeout() time.Duration {
-	return min(MinStallTimeout<<d.doublingCount.Load(), maxStallTimeout)
+	if extension := d.extension.Load(); extension != nil && time.Now().Before(extension.endsAt) {
+		return extension.timeout
+	}
+	return MinStallTimeout
 }
 
-// ExtendTimeout doubles the timeout if a connection has stalled since the last call. isReachable reports that the remote
-// answers nevertheless. Otherwise an outage explains the stall.
+// ExtendTimeout follows a failure. It doubles the timeout for a while if a connection has just stalled, and isReachable
+// reports that the remote answers nevertheless. Otherwise an outage explains the stall.
 func (d *Dialer) ExtendTimeout(isReachable bool) {
-	if d.hasStalled.Swap(false) && isReachable && d.getStallTimeout() < maxStallTimeout {
-		d.doublingCount.Add(1)
-	} else if !isReachable {
-		d.doublingCount.Store(0)
+	timeout := d.getStallTimeout()
+	if stalledAt := d.stalledAt.Swap(nil); !isReachable {
+		d.extension.Store(nil)
+	} else if stalledAt != nil && time.Since(*stalledAt) < 2*timeout {
+		d.extension.Store(&timeoutExtension{min(2*timeout, maxStallTimeout), time.Now().Add(extensionFactor * timeout)})
 	}
 }
 
@@ -62,7 +73,7 @@ func (c *watchedConn) runOperation(operation func([]byte) (int, error), data []b
 	}
 	count, err := operation(data)
 	if errors.Is(err, os.ErrDeadlineExceeded) && c.awaitsAnswer.Load() {
-		c.dialer.hasStalled.Store(true)
+		c.dialer.stalledAt.Store(new(time.Now()))
 		return count, fmt.Errorf("no progress for %s: %w", timeout, err)
 	}
 	return count, err
