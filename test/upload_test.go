@@ -1,12 +1,15 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"courier/internal/api"
@@ -119,5 +122,71 @@ func TestUploaderTakesAMarkerOnlyAfterItsMembers(t *testing.T) {
 	lines := summarizeEvents(listEvents(t, base, ""))
 	if index := slices.Index(lines, "set_completed station/set/COMPLETE"); index < 1 || lines[index-1] != "delivered station/set/COMPLETE" || len(remote.ReadFiles()) != 4 {
 		t.Errorf("the events are %q and the remote has %d files, expected the set after its marker and 4 files", lines, len(remote.ReadFiles()))
+	}
+}
+
+func TestUploadAndCursorSurviveAPausedLeader(t *testing.T) {
+	for _, serverName := range []string{"MinIO", "OpenSSH"} {
+		t.Run(serverName, func(t *testing.T) {
+			server := uploadertest.Starters[serverName](t)
+			g, proxy := newBaseGroup(t), uploadertest.StartProxy(t, server.Address)
+			remote := server.NewRemote(t, proxy.Address)
+			remote.Settings.RemoveLocal = true
+			g.Base.Configure(func(settings *config.Config) { settings.Upload = &remote.Settings })
+			leader := g.growGroup()
+			sendVersion := func(content string) {
+				requireSuccess(t, errors.Join(os.MkdirAll(g.sources, 0o755), os.WriteFile(filepath.Join(g.sources, "log"), []byte(content), 0o644)))
+				g.station.Send(g.sources)
+				g.station.Wait(api.ConditionDelivered)
+			}
+			waitForEvents := func(member *clitest.Node, after string, count int) (events []api.Event) {
+				clitest.WaitUntil(t, fmt.Sprint(count, " events exist"), func() bool {
+					result := member.Run("events", "--json", "--after", after)
+					events = clitest.DecodeLines[api.Event](t, result.Stdout)
+					return len(events) >= count
+				})
+				return events
+			}
+			sendVersion("first")
+			cursor := waitForEvents(leader, "", 2)[1].Cursor
+
+			// The requests of the leader for the second version arrive only after its successor has uploaded the third.
+			var isPaused atomic.Bool
+			held, resumed := make(chan struct{}, 1), make(chan struct{})
+			proxy.Intercept(func([]byte, int64) {
+				if !isPaused.Load() {
+					select {
+					case held <- struct{}{}:
+					default:
+					}
+					<-resumed
+				}
+			})
+			sendVersion("second")
+			<-held
+			requireSuccess(t, leader.Process().Signal(syscall.SIGSTOP))
+			isPaused.Store(true)
+			survivor := clitest.WaitForGroup(t, g.listOthers(leader)...)
+			waitForEvents(survivor, cursor, 2)
+			sendVersion("third")
+			waitForEvents(survivor, cursor, 4)
+			close(resumed)
+			requireSuccess(t, leader.Process().Signal(syscall.SIGCONT))
+			clitest.WaitForGroup(t, g.members...)
+
+			for _, member := range g.members {
+				clitest.WaitUntil(t, member.Name+" has removed the file", func() bool {
+					return len(clitest.SummarizeTree(t, filepath.Join(member.Directory, "delivered"))) == 0
+				})
+			}
+			files := remote.ReadFiles()
+			if contents := slices.Compact(slices.Sorted(maps.Values(files))); files["files/station/data/log"] != "third" ||
+				!slices.Contains(contents, "first") || !slices.Contains(contents, "second") {
+				t.Errorf("the remote has %q, expected the third version at its path, and both others", files)
+			}
+			if events := waitForEvents(leader, cursor, 4); len(events) != 4 {
+				t.Errorf("the events after %s are %q, expected two deliveries and two archivals", cursor, summarizeEvents(events))
+			}
+		})
 	}
 }
