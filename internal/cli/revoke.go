@@ -141,7 +141,7 @@ func (o *revokeOptions) resolveCutOff(ctx context.Context, client *api.Client, c
 	if err != nil || last.Station != certificate.ID {
 		return nil, newUsageError("--last-valid-file %q is not the ID of a file of %q", o.lastValidFile, certificate.Name)
 	}
-	// Only the acceptance time orders the files of other epochs against this one.
+	// Only the acceptance time orders the files of other epochs and blocks against this one.
 	if err := client.ListFiles(ctx, api.FileQuery{Pattern: api.Path(last.String())}, func(file api.File) error {
 		query.Until = file.AcceptedAt.Add(time.Second)
 		return nil
@@ -149,10 +149,10 @@ func (o *revokeOptions) resolveCutOff(ctx context.Context, client *api.Client, c
 		return nil, err
 	}
 	lastFiles, err := findLastFiles(ctx, client, query)
-	return append(slices.DeleteFunc(lastFiles, func(id manifest.FileID) bool { return id.Epoch == last.Epoch && id.IsFile() }), last), err
+	return append(slices.DeleteFunc(lastFiles, func(id manifest.FileID) bool { return id.Epoch == last.Epoch && id.GetBlock() == last.GetBlock() }), last), err
 }
 
-// findLastFiles returns, for each epoch, the last file and the last part that match query.
+// findLastFiles returns, for each block of each epoch, the last file or part that match query.
 func findLastFiles(ctx context.Context, client *api.Client, query api.FileQuery) ([]manifest.FileID, error) {
 	files, err := findLastIDs(ctx, client, query)
 	if err != nil {
@@ -163,15 +163,17 @@ func findLastFiles(ctx context.Context, client *api.Client, query api.FileQuery)
 	return append(files, parts...), err
 }
 
-// findLastIDs returns, for each epoch, the highest ID that matches query.
+// findLastIDs returns, for each block of each epoch, the highest ID that matches query.
 func findLastIDs(ctx context.Context, client *api.Client, query api.FileQuery) ([]manifest.FileID, error) {
-	lastByEpoch := map[fleet.Epoch]manifest.FileID{}
+	lastByBlock := map[manifest.FileID]manifest.FileID{}
 	err := client.ListFiles(ctx, query, func(file api.File) error {
 		// A refused file has no ID. An improvement or a bundle is valid if its versions are, and its own ID would validate too much.
-		if id, err := manifest.ParseFileID(file.ID); err == nil && id.IsFile() == id.CarriesFiles() && id.Sequence >= lastByEpoch[id.Epoch].Sequence {
-			lastByEpoch[id.Epoch] = id
+		id, err := manifest.ParseFileID(file.ID)
+		block := manifest.FileID{Epoch: id.Epoch, Sequence: id.GetBlock()}
+		if err == nil && id.IsFile() == id.CarriesFiles() && id.Sequence >= lastByBlock[block].Sequence {
+			lastByBlock[block] = id
 		}
 		return nil
 	})
-	return slices.SortedFunc(maps.Values(lastByEpoch), manifest.FileID.Compare), err
+	return slices.SortedFunc(maps.Values(lastByBlock), manifest.FileID.Compare), err
 }

@@ -89,4 +89,7 @@ func TestRevokedStationKeepsFilesWithinCutOff(t *testing.T) {
 	expectError(t, "record", err, identity.ErrRevoked)
 	revokeAfter(11)
 	expectError(t, "file within the corrected cut-off", verifyFile(stolen, 5, 11), nil)
+	revokeAfter(manifest.SequenceBlockSize + 1)
+	expectError(t, "file of a higher block", verifyFile(stolen, 5, manifest.SequenceBlockSize), nil)
+	expectError(t, "unused ID of a lower block", verifyFile(stolen, 5, 12), identity.ErrRevoked)
 }

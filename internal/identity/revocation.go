@@ -16,9 +16,8 @@ type Revocation struct {
 	Node fleet.NodeID
 	// Generation is that of the newest revoked key. Every older key is revoked too.
 	Generation uint64
-	// LastValidFiles has, for each epoch of a station, the last file that stays valid. Epochs have
-	// no order, so one ID could not express the cut-off. Files of other epochs are invalid.
-	// Parts have an entry of their own.
+	// LastValidFiles has, for each epoch of a station and each [manifest.FileID.GetBlock], the last file that stays valid.
+	// Those have no order, so one ID could not express the cut-off. Files of other blocks are invalid.
 	LastValidFiles []manifest.FileID
 }
 
@@ -45,6 +44,6 @@ func DecodeRevocation(statement []byte) (Revocation, error) {
 // keepsFile reports whether id is within the cut-off.
 func (r Revocation) keepsFile(id manifest.FileID) bool {
 	return slices.ContainsFunc(r.LastValidFiles, func(last manifest.FileID) bool {
-		return id.Epoch == last.Epoch && id.IsFile() == last.IsFile() && id.Sequence <= last.Sequence
+		return id.Epoch == last.Epoch && id.GetBlock() == last.GetBlock() && id.Sequence <= last.Sequence
 	})
 }

@@ -167,7 +167,7 @@ func TestAbandonedInquiryIsNotAttributedToAnOperator(t *testing.T) {
 	r.clock.Advance(2 * time.Second)
 	r.station.ReplaceStationStore()
 	r.settleFiles()
-	r.station.Send("oversize", 900_000, api.SendOptions{Priority: "normal"}) // It stays pending, so the base keeps the catalogue record of both.
+	r.station.Send("oversize", 900_000, api.SendOptions{Priority: "bulk"}) // It stays pending in the class of an inquiry, so the base keeps the catalogue record of both.
 	r.station.RemoveTree(watchedDirectory + "purged")
 	roletest.WaitUntil(t, "the base lists the purged file as expired", func() bool {
 		r.getStationService().ReviewDeltas(t.Context())

@@ -70,7 +70,7 @@ func (s *Service) precedesRestore(id manifest.FileID) (precedesRestore bool) {
 	gaps := s.listGaps()
 	s.Node.WithState(func(state *node.State) {
 		precedesRestore = slices.ContainsFunc(gaps, func(gap manifest.FileID) bool {
-			return gap.Epoch == id.Epoch && gap.Sequence > id.Sequence || state.Ledger.CompareRuns(id.Station, gap.Epoch, id.Epoch) > 0
+			return gap.Epoch == id.Epoch && (gap.Sequence > id.Sequence || gap.GetBlock() != id.GetBlock()) || state.Ledger.CompareRuns(id.Station, gap.Epoch, id.Epoch) > 0
 		})
 	})
 	return precedesRestore

@@ -13,7 +13,10 @@ import (
 	"courier/internal/format/wire"
 )
 
-// FileID identifies an accepted file. Sequence counts from 0 in each epoch.
+// SequenceBlockSize divides the sequence numbers of versions into blocks, each of which a run fills from its start.
+const SequenceBlockSize = 1 << 24
+
+// FileID identifies an accepted file. Within a run, Sequence orders the versions of one block, and those that compete for a path.
 type FileID struct {
 	Epoch    fleet.Epoch
 	Station  fleet.NodeID
@@ -29,6 +32,9 @@ func (id FileID) String() string {
 	text = append(hex.AppendEncode(text, fields[len(fields)-5:]), '-')
 	return string(strconv.AppendUint(text, uint64(id.Sequence), 10))
 }
+
+// GetBlock returns the index of the block of a version. All other IDs count as one more block.
+func (id FileID) GetBlock() uint32 { return min(id.Sequence, FirstPartSequence) / SequenceBlockSize }
 
 // IsPush reports whether id names a push, which the fleet key signs in the place of a station.
 func (id FileID) IsPush() bool { return id.Station == fleet.Authority }

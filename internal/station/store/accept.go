@@ -305,20 +305,3 @@ func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifes
 	rand.Read(secret.Key[:])
 	return header, secret
 }
-
-func (s *Station) issueID(a *acceptance) manifest.FileID {
-	id := manifest.FileID{Station: s.options.Self, Epoch: s.epoch}
-	switch {
-	case a.isMember:
-		return manifest.FileID{}
-	case a.prefixID != manifest.FileID{}:
-		return a.prefixID
-	case a.isImprovement:
-		id.Sequence = manifest.FirstImprovementSequence + s.improvementCount.Add(1) - 1
-	case !a.isReplacement() && (a.delta == nil || a.delta.IsSpliced()):
-		id.Sequence = s.fileCount.Add(1) - 1
-	default:
-		id.Sequence = manifest.FirstPartSequence + s.partCount.Add(1) - 1
-	}
-	return id
-}

@@ -35,19 +35,25 @@ func (c directoryCounts) countPath(path string, sign int) {
 
 // listDisplacing returns files that have displaced file. An expired one counts, because it may have been delivered.
 func (s *Station) listDisplacing(file *File) ([]*File, error) {
-	members, err := s.backlog.ListConflicting(file.Path) // The order is that of GetFile.
+	rivals, err := s.listRivals(file.Path)
+	return slices.DeleteFunc(rivals, func(rival *File) bool { return !s.wasAcceptedAfter(rival, file) }), err
+}
+
+// listRivals returns the newest files at the ancestors of path and below it.
+func (s *Station) listRivals(path string) ([]*File, error) {
+	members, err := s.backlog.ListConflicting(path) // The order is that of GetFile.
 	if err != nil {
 		return nil, err
 	}
-	rivals := append(describeMembers(members), s.listPendingRivals(file.Path)...)
-	entries, err := s.history.ListRivals(history.PathKey{Station: s.options.Self, Path: file.Path})
+	rivals := append(describeMembers(members), s.listPendingRivals(path)...)
+	entries, err := s.history.ListRivals(history.PathKey{Station: s.options.Self, Path: path})
 	if errors.Is(err, recordlog.ErrDamaged) { // Maintain repairs and reports it.
 		err = nil
 	}
 	for _, entry := range entries {
 		rivals = append(rivals, &File{Entry: *entry})
 	}
-	return slices.DeleteFunc(rivals, func(rival *File) bool { return !s.wasAcceptedAfter(rival, file) }), err
+	return rivals, err
 }
 
 func (s *Station) listPendingRivals(path string) (rivals []*File) {

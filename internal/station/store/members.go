@@ -138,10 +138,7 @@ func (s *Station) CountSingleRoom() int {
 // commitMembers is writeSpool for the members of one class. It gives them consecutive IDs, so that the IDs of a bundle, and
 // their ack, are a few ranges.
 func (s *Station) commitMembers(payloads []payload) error {
-	firstSequence := s.fileCount.Add(uint32(len(payloads))) - uint32(len(payloads))
-	for index, p := range payloads {
-		p.source.ID = manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: firstSequence + uint32(index)}
-	}
+	s.issueMemberIDs(payloads)
 	file, writer, err := s.fillSpool(payloads)
 	if err != nil {
 		return err

@@ -36,6 +36,7 @@ import (
 	"courier/internal/station/store/production"
 	"courier/internal/station/store/quota"
 	"courier/internal/station/store/retention"
+	"courier/internal/station/store/sequence"
 	"courier/internal/station/store/spoolindex"
 	"courier/internal/station/store/tips"
 	"courier/internal/storage/concurrency"
@@ -121,8 +122,8 @@ type Station struct {
 	improvedPaths sync.Map // from a path that an improvement has locked to its context.CancelFunc
 	// currentKeyRuns has the epoch of each earlier run that is known to have had the key of this one.
 	currentKeyRuns   sync.Map
-	fileCount        atomic.Uint32 // IDs issued in this epoch
-	partCount        atomic.Uint32
+	sequences        sequence.Allocator
+	partCount        atomic.Uint32 // IDs issued in this epoch
 	improvementCount atomic.Uint32
 	basisCount       atomic.Uint32
 	tips             *tips.Cache
