@@ -1,6 +1,6 @@
 # One decision for each delivery
 
-Superseded by [resend-requests](resend-requests.md), for resends; [evidence-for-the-path](evidence-for-the-path.md), for the gap.
+Superseded by [resend-requests](resend-requests.md), for resends; [restore-by-import](restore-by-import.md), for the gap and the unconfirmed state.
 
 This entry supersedes the handling of occupants in [restored-nodes.md](restored-nodes.md). It also adopts, for a restored base, the
 option that [version-order.md](version-order.md) rejected for a restored station: deliver to `versions/`, and move the file later.

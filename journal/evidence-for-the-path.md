@@ -1,5 +1,7 @@
 # A file takes its path only on evidence
 
+Superseded by [restore-by-import](restore-by-import.md).
+
 This amends the gap in [delivery-decision.md](delivery-decision.md), and solves the first case under "Not solved" in
 [version-order.md](version-order.md).
 

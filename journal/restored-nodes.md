@@ -1,6 +1,6 @@
 # A node that may be behind
 
-Superseded by [delivery-decision](delivery-decision.md), for files already at a path.
+Superseded by [delivery-decision](delivery-decision.md), for files already at a path, and by [restore-by-import](restore-by-import.md).
 
 ## Problem
 

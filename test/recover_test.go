@@ -3,7 +3,6 @@ package test
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -32,7 +31,7 @@ func TestRecover(t *testing.T) {
 		"unrecorded deliveries":           checkUnrecordedDeliveries,
 		"file that the hook moves":        checkFileThatTheHookMoves,
 		"duplicate of an older version":   checkSupersededDuplicate,
-		"resend that became a duplicate":  checkResendThatBecameADuplicate,
+		"backlog after both restores":     checkBacklogAfterBothRestores,
 		"damaged deliveries":              checkDamagedDeliveries,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -72,8 +71,8 @@ func (p *procedure) resumeDelivery() {
 		p.Fatalf("the base has %d pending files without the approval of resume, expected 1", count)
 	}
 	p.runRecover(p.base, 1, "resumed delivery\nnext +repeat this command after a round trip", "--ignore-missing", "--approve", "resume,accept-history")
-	clitest.WaitUntil(p, "the base has delivered its staged file", func() bool { return p.base.GetStatus().PendingFiles == 0 })
 	makeRoundTrip(p.relay, p.station, p.base)
+	clitest.WaitUntil(p, "the base has delivered its staged file", func() bool { return p.base.GetStatus().PendingFiles == 0 })
 	p.runRecover(p.base, 0, "(?m)^done ", "--ignore-missing", "--approve", "accept-history")
 }
 
@@ -227,12 +226,13 @@ func checkUnrecordedDeliveries(p *procedure) {
 	requireSuccess(p.T, os.Remove(filepath.Join(p.sourceDirectory, "gone")))
 	p.replaceBaseComputer("delivered", "staging", "versions", "delivery-log")
 	var report string
-	clitest.WaitUntil(p, "recover has only its last step left", func() bool {
+	clitest.WaitUntil(p, "recover finishes without accept-history", func() bool {
 		makeRoundTrip(p.relay, p.station, p.base)
-		report = p.base.Run("recover", "--approve", "resume,resend").Stdout
-		return strings.Contains(report, "--approve accept-history")
+		result := p.base.Run("recover", "--approve", "resume,resend")
+		report = result.Stdout
+		return result.ExitCode == 0
 	})
-	p.requireMatch(report, `no station can send 2 files again:\n.*gone.*\n.*newer version`)
+	p.requireMatch(report, `(?s)no station can send 1 file again, because the path has a newer version:\n[^\n]*edited.*no station can send 1 file again:\n[^\n]*gone`)
 	clitest.CompareTrees(p, p.base.GetDeliveredPath("volcano", ""), p.sourceDirectory)
 }
 
@@ -375,8 +375,7 @@ func checkSupersededDuplicate(p *procedure) {
 	p.runRecover(p.base, 1, "brings 1 requested file")
 }
 
-// checkResendThatBecameADuplicate lets a restored station answer the base's own request before the operator makes one.
-func checkResendThatBecameADuplicate(p *procedure) {
+func checkBacklogAfterBothRestores(p *procedure) {
 	p.base.Stop()
 	p.base.Configure(func(settings *config.Config) { settings.DeliveryHook = []string{"false"} }).Start()
 	p.sendFile("backlog", 1000)
@@ -392,12 +391,8 @@ func checkResendThatBecameADuplicate(p *procedure) {
 		settings.DeliveryHook = []string{"sh", "-c", `"$COURIER_IS_MISSING" || cp "$COURIER_DESTINATION" uploaded`}
 	}).Start()
 	p.station.Start()
-	clitest.WaitUntil(p, "the base has a resend", func() bool {
-		makeRoundTrip(p.relay, p.station, p.base)
-		return len(p.base.ListFiles("--state", "delivered", "backlog")) == 2
-	})
 	clitest.WaitUntil(p, "the hook has uploaded the backlog", func() bool {
-		p.base.Run("recover", "--approve", "resume,resend")
+		p.base.Run("recover", "--approve", "resume,resend,accept-versions") // The forgotten file may be a newer backlog.
 		makeRoundTrip(p.relay, p.station, p.base)
 		return !p.base.ListFiles("backlog")[0].ArchivedAt.IsZero()
 	})
@@ -432,7 +427,6 @@ func checkUnconfirmedVersion(p *procedure) {
 	p.restoreBackup(p.base)
 	p.relay.Visit(p.base.Start())
 	p.runRecover(p.base, 1, "resumed delivery", "--ignore-missing", "--approve", "resume")
-	clitest.WaitUntil(p, "the base has delivered its staged file", func() bool { return p.base.GetStatus().PendingFiles == 0 })
 	p.runRecover(p.base, 1, "--approve accept-versions", "--ignore-missing")
 	p.runRecover(p.base, 0, "accepted the unconfirmed versions", "--ignore-missing", "--approve", "accept-versions,accept-history")
 	clitest.WaitUntil(p, "the file has its path", func() bool {

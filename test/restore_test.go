@@ -178,8 +178,8 @@ func TestBaseReportsAndFetchesDeliveriesThatItsHistoryLacks(t *testing.T) {
 	x.runRoundTrip()
 	expected := map[string]string{"day": "new"}
 	x.expectOutput(x.base, expected)
-	if files := x.base.ListFiles("--state", "delivered"); len(files) != 5 || !hasWarningCode(x.base, "history_incomplete") {
-		t.Errorf("the base lists %+v, expected 5 files and the warning history_incomplete", files)
+	if files := x.base.ListFiles("--state", "delivered"); len(files) != 5 || hasWarningCode(x.base, "history_incomplete") {
+		t.Errorf("the base lists %+v, expected 5 files and no warning history_incomplete", files)
 	}
 	requireExit(t, x.base.Run("verify"), 1, "verification failed")
 
@@ -193,12 +193,10 @@ func TestBaseReportsAndFetchesDeliveriesThatItsHistoryLacks(t *testing.T) {
 		expected[step[1]] = step[2]
 		x.expectOutput(x.base, expected)
 	}
-	x.base.MustRun("request", "cancel", "*")
 	if open := x.base.MustRun("request", "list"); open != "" {
-		t.Errorf("open requests after the cancellation: %s", open)
+		t.Errorf("open requests after the resends: %s", open)
 	}
-	x.base.MustRun("confirm", "--accept-history")
-	x.base.MustRun("verify")
+	requireExit(t, x.base.Run("verify"), 1, "verification failed for 1 file") // the old version of "day"
 }
 
 func TestRestoredStationDoesNotAnswerFromItsOldStore(t *testing.T) {

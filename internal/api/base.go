@@ -44,7 +44,7 @@ type Verification struct {
 type Confirmation struct {
 	// AcceptsHistory ends the reports of the deliveries that the history now lacks.
 	AcceptsHistory bool `json:"accepts_history,omitempty"`
-	// AcceptsVersions gives the unconfirmed versions their paths, and ends the wait for the stations' answers.
+	// AcceptsVersions delivers the files that may not be the newest versions, and ends the wait for the stations' answers.
 	AcceptsVersions bool `json:"accepts_versions,omitempty"`
 }
 

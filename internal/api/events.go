@@ -35,6 +35,8 @@ type Event struct {
 	Unfinished  bool `json:"unfinished,omitempty"`
 	// Duplicate reports a file that the base has not written, because it had delivered an identical one.
 	Duplicate bool `json:"duplicate,omitempty"`
+	// Imported reports a file that an earlier base has delivered, and of which this one has learned from its station.
+	Imported bool `json:"imported,omitempty"`
 	// MemberCount is set if Path is the marker of a completed data set.
 	MemberCount *int64 `json:"members,omitempty"`
 }

@@ -71,6 +71,8 @@ type Status struct {
 	UnarchivedFiles int `json:"unarchived_files,omitempty"`
 	// Upload is set at a base with [upload].
 	Upload *Upload `json:"upload,omitempty"`
+	// UndecidedFiles counts the files at the base that may not be the newest versions, although their stations have answered.
+	UndecidedFiles int `json:"undecided_files,omitempty"`
 	// RetainedBytes is the content that a station keeps in case the base lacks it. It lowers QuotaBytes.
 	RetainedBytes int64 `json:"retained_bytes,omitempty"`
 	// Instruments has the watched directories of this station, or at the base those of all stations.

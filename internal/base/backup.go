@@ -194,7 +194,7 @@ func copyLink(source, destination string) error {
 // isRebuilt reports a temporary file, the version table, which might not match the copy of its log, or the
 // access file, through which a command for the copy would reach the running base.
 func isRebuilt(name string) bool {
-	return strings.HasSuffix(name, vfs.TemporarySuffix) || strings.HasPrefix(name, "index.log.table") || name == api.AccessFileName
+	return strings.HasSuffix(name, vfs.TemporarySuffix) || strings.HasPrefix(name, "index.log.table") || strings.HasPrefix(name, "imported.log.table") || name == api.AccessFileName
 }
 
 func (b *backup) copyPath(source, destination string) error {

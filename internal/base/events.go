@@ -160,7 +160,7 @@ func (s *Service) describeEvents(group []events.Event) ([]api.Event, error) {
 		}
 		d.Station, d.Path, d.SizeBytes, d.SHA256 = entry.StationName, api.Path(entry.Path), &entry.SizeBytes, hex.EncodeToString(entry.SHA256[:])
 		d.Destination, d.Unfinished, d.Duplicate = api.Path(s.deliveries.LocateFile(entry)), entry.IsUnfinished, entry.Outcome == history.Duplicate
-		if event.Type == events.Delivered {
+		if d.Imported = entry.IsImported; event.Type == events.Delivered {
 			d.Time = entry.SettledAt.UTC()
 		} else if set, _ := dataset.Decode(entry.DataSet); event.Type == events.SetCompleted {
 			d.MemberCount = new(int64(set.MemberCount))

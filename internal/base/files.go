@@ -86,13 +86,14 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 	isListed := func(id manifest.FileID) bool {
 		return isSpecial[id] || !undelivered.recorded.Contains(id) && undelivered.view.HasOrdinary(id)
 	}
-	listUnrecorded := func() error { return s.listUnrecorded(filter, resent, isListed, emit) }
+	unrecorded := s.deliveries.ListUnrecorded() // An import may add these to the history meanwhile.
+	listUnrecorded := func() error { return s.listUnrecorded(unrecorded, filter, resent, isListed, emit) }
 	listHistory := func() error {
 		if query.Grouping == api.GroupByAcceptance && s.history.CountCandidates(filter) > maxChartedEntries {
 			return s.listSampledDeliveries(ctx, emit)
 		}
 		return s.history.Scan(ctx, filter, func(entry *history.Entry) error {
-			if isListed(entry.ID) {
+			if isListed(entry.ID) || unrecorded.Contains(entry.ID) {
 				return nil
 			}
 			file := s.describeDelivery(archival, entry)

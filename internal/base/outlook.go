@@ -97,7 +97,7 @@ func (s *Service) observeContacts(ctx context.Context) {
 		s.updateOutlook(ctx)
 		s.refreshStandingPatterns()
 		s.renewResendRequests()
-		s.refreshConfirmationQueries()
+		s.withdrawConfirmationQueries()
 		s.archiveResentFiles()
 		s.maintainChains()
 		pause := time.After(min(observationPauseFactor*time.Since(start), maxObservationPause))

@@ -75,7 +75,9 @@ func TestRestoredBaseLearnsOfDeliveriesWhoseAcksAreGone(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		x.slow.Visit(x.station, x.base)
 		time.Sleep(3 * time.Second)
-		x.expectWarning("history_incomplete", true)
+		if file := x.base.GetFile("event"); file.State != fleet.FileDelivered || file.SHA256 == "" {
+			x.Errorf("the base lists %+v, expected a delivered file with its hash", file)
+		}
 	})
 }
 

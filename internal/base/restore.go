@@ -2,6 +2,8 @@ package base
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"courier/internal/api"
 	"courier/internal/base/store"
@@ -75,7 +77,7 @@ func (s *Service) addRestoreStatus(status *api.Status, summary store.Summary) {
 		status.AddFault("history_lost", "holding back %s that an earlier base may have delivered: run 'courier recover'",
 			display.FormatCount(summary.HeldFiles, "file"))
 	}
-	if summary.UnconfirmedFiles > 0 {
+	if status.UndecidedFiles = summary.UndecidedFiles; summary.UnconfirmedFiles > 0 {
 		status.AddWarning("version_unconfirmed",
 			"waiting for a station to confirm that no newer version of %s was delivered: run 'courier recover'",
 			display.FormatCount(summary.UnconfirmedFiles, "file"))
@@ -88,11 +90,11 @@ func (s *Service) addRestoreStatus(status *api.Status, summary store.Summary) {
 }
 
 // listUnrecorded lists by ID the deliveries that the history lacks. They have no time for filter to match.
-func (s *Service) listUnrecorded(filter history.Filter, resent custody.IDSet, isListed func(manifest.FileID) bool, emit func(api.File) error) error {
+func (s *Service) listUnrecorded(unrecorded custody.IDSet, filter history.Filter, resent custody.IDSet, isListed func(manifest.FileID) bool, emit func(api.File) error) error {
 	if !filter.Since.IsZero() || !filter.Until.IsZero() {
 		return nil
 	}
-	for id := range s.deliveries.ListUnrecorded().All() {
+	for id := range unrecorded.All() {
 		if !filter.Matches(id, 0, "") || isListed(id) {
 			continue
 		}
@@ -122,4 +124,23 @@ func (s *Service) reportUnverifiable(filter history.Filter, emit func(api.Verifi
 		}
 	}
 	return err
+}
+
+// isConfirmation reports a query by which release 0.4.0 asks a station to confirm versions. No path starts with a zero byte.
+func (r selectorRequest) isConfirmation() bool { return strings.HasPrefix(r.Pattern, "\x00") }
+
+// withdrawConfirmationQueries ends those that the base has inherited.
+func (s *Service) withdrawConfirmationQueries() {
+	if !s.Node.WasRestored() {
+		return
+	}
+	s.requestMutex.Lock()
+	defer s.requestMutex.Unlock()
+	open, err := s.listSelectors()
+	if queries := slices.DeleteFunc(slices.Clone(open), func(r selectorRequest) bool { return !r.isConfirmation() }); len(queries) > 0 {
+		err = s.publishSelectors(slices.DeleteFunc(open, selectorRequest.isConfirmation), queries)
+	}
+	if err != nil {
+		s.Logger.Warn("cannot withdraw the queries of an earlier release", "error", err)
+	}
 }

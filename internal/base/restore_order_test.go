@@ -81,8 +81,9 @@ func TestRevertIsWrittenAfterTheVersionBetweenWasDeliveredAgain(t *testing.T) {
 		x.base.RemoveTree(restoreOutputDirectory) // An uplink has taken the changed version.
 		x.fast.Visit(x.base, x.station, x.base)
 		x.confirmBase(api.Confirmation{})
-		x.expectLocation(changedID, "versions")
+		x.expectHeld(changedID)
 		x.slow.Visit(x.base)
+		x.expectLocation(changedID, "versions")
 		x.expectOutput("table", string(original))
 	})
 }
@@ -104,35 +105,31 @@ func TestVersionWaitsForTheOperatorIfEveryRecordOfItsSuccessorIsLost(t *testing.
 			}
 			x.slow.Visit(x.base, x.station, x.base)
 			x.confirmBase(api.Confirmation{})
-			x.expectLocation(oldID, "versions")
-			x.expectWarning("version_unconfirmed", true)
+			x.expectHeld(oldID)
 			x.confirmBase(api.Confirmation{AcceptsVersions: true})
 			x.expectLocation(oldID, "delivered")
 		})
 	}
 }
 
-func TestUnconfirmedVersionSurvivesAnotherRestore(t *testing.T) {
-	for name, isInBackup := range map[string]bool{"the backup lacks its delivery": false, "the backup lacks its confirmation": true} {
-		t.Run(name, func(t *testing.T) {
-			runRestoreTest(t, func(x restoreFleet) {
-				restore := x.backUpNode(x.base)
-				restore()
-				x.confirmBase(api.Confirmation{})
-				id := x.sendOnce("table", "1")
-				x.slow.Visit(x.station, x.base)
-				x.expectLocation(id, "versions")
-				if isInBackup {
-					restore = x.backUpNode(x.base)
-					x.slow.Visit(x.station, x.base)
-				}
-				restore("delivered", "versions", "unconfirmed")
-				x.slow.Visit(x.base, x.station, x.base)
-				x.expectOutput("table", "1")
-				x.expectLocation(id, "delivered")
-			})
-		})
-	}
+func TestHeldVersionSurvivesAnotherRestore(t *testing.T) {
+	runBothCases(t, "isImported", func(x restoreFleet, isImported bool) {
+		restore := x.backUpNode(x.base)
+		restore()
+		x.confirmBase(api.Confirmation{})
+		id := x.sendOnce("table", "1")
+		x.slow.Visit(x.station, x.base)
+		if x.expectHeld(id); isImported {
+			restore = x.backUpNode(x.base)
+			x.slow.Visit(x.station, x.base)
+		}
+		restore("delivered", "versions")
+		x.slow.Visit(x.base, x.station, x.base)
+		x.confirmBase(api.Confirmation{})
+		x.slow.Visit(x.base)
+		x.expectOutput("table", "1")
+		x.expectLocation(id, "delivered")
+	})
 }
 
 func TestStationAnswersAgainIfAPowerLossTookItsClearance(t *testing.T) {

@@ -118,6 +118,15 @@ func (x restoreFleet) expectLocation(id, directory string) {
 	x.requireSuccess(err)
 }
 
+// expectHeld requires that the base has all pieces of file id, and has not delivered it.
+func (x restoreFleet) expectHeld(id string) {
+	x.Helper()
+	if files := x.base.QueryFiles(api.FileQuery{Pattern: api.Path(id)}); len(files) != 1 || files[0].ReasonCode != "base_blocked" {
+		x.Fatalf("the base lists %+v, expected one file that it holds back", files)
+	}
+	x.expectWarning("version_unconfirmed", true)
+}
+
 func (x restoreFleet) expectWarning(code string, isExpected bool) {
 	x.Helper()
 	if message := x.base.FindWarning(code); (message != "") != isExpected {
@@ -134,7 +143,7 @@ func TestRestoredBaseDoesNotListAForgottenDayAsEmpty(t *testing.T) {
 		x.fast.Visit(x.station, x.base)
 		x.base.GetCore().Clock.(*roletest.Clock).Advance(48 * time.Hour)
 		restore()
-		x.fast.Visit(x.base, x.station, x.station, x.base)
+		x.fast.Visit(x.station, x.base) // The station has not heard of the takeover, and sends no row.
 		for _, expected := range []string{"unknown: the base has lost a part of its history", "complete: every file is delivered, but the history may lack some"} {
 			days, err := role.ListDays(x.Context(), x.base.Service, api.FileQuery{})
 			x.requireSuccess(err)
@@ -207,9 +216,13 @@ func TestRestoredBaseNeverGivesThePathToAnOlderVersion(t *testing.T) {
 				restore()
 				prepare(x, restoreStation)
 				x.confirmBase(api.Confirmation{AcceptsHistory: true})
-				for range 3 {
+				for round := range 3 {
 					x.slow.Visit(x.base)
-					x.expectLocation(oldID, "versions")
+					if round > 0 && !strings.Contains(name, "lost") || strings.Contains(name, "answered") {
+						x.expectLocation(oldID, "versions")
+					} else {
+						x.expectHeld(oldID)
+					}
 					x.expectOutput("table", "")
 					x.fast.Visit(x.base, x.station, x.base)
 					time.Sleep(2 * time.Second)
@@ -235,7 +248,7 @@ func TestFileInFlightTakesItsPathAtOnceIfItsStationHasAnswered(t *testing.T) {
 	})
 }
 
-func TestUnconfirmedVersionTakesItsPathLater(t *testing.T) {
+func TestHeldVersionTakesItsPathLater(t *testing.T) {
 	for name, confirm := range map[string]func(restoreFleet){
 		"by the station":  func(x restoreFleet) { x.fast.Visit(x.base, x.station, x.base) },
 		"by the operator": func(x restoreFleet) { x.confirmBase(api.Confirmation{AcceptsVersions: true}) },
@@ -247,11 +260,10 @@ func TestUnconfirmedVersionTakesItsPathLater(t *testing.T) {
 				x.backUpNode(x.base)()
 				x.confirmBase(api.Confirmation{})
 				secondID, thirdID := x.sendText("table", "second"), x.sendText("table", "third")
-				x.slow.Visit(x.station, x.base, x.station)
+				x.slow.Visit(x.station, x.base)
 				x.base.Restart()
-				x.expectLocation(thirdID, "versions")
+				x.expectHeld(thirdID)
 				x.expectOutput("table", "first")
-				x.expectWarning("version_unconfirmed", true)
 
 				confirm(x)
 				x.expectOutput("table", "third")
@@ -310,14 +322,14 @@ func TestFileAndDirectoryReplaceUnrecordedDeliveries(t *testing.T) {
 	for _, paths := range [][2]string{{"log", "log/day"}, {"log/day", "log"}} {
 		runRestoreTest(t, func(x restoreFleet) {
 			restore := x.backUpNode(x.base)
-			x.sendText(paths[0], "old")
+			oldID := x.sendText(paths[0], "old")
 			x.fast.Visit(x.station, x.base)
 			restore("delivered")
 			x.fast.Visit(x.base)
-			id := x.sendText(paths[1], "new")
+			x.sendText(paths[1], "new")
 			x.fast.Visit(x.station, x.base)
 			x.expectOutput(paths[1], "new")
-			x.expectOutput("../../versions/station/"+id+"-log.replaced"+strings.TrimPrefix(paths[0], "log"), "old")
+			x.expectOutput("../../versions/station/"+oldID+"-"+filepath.Base(paths[0]), "old")
 		})
 	}
 }

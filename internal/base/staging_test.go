@@ -65,6 +65,6 @@ func TestRestoredBaseKeepsWhatItHasLearnedWhenItsLedgerIsLost(t *testing.T) {
 		x.expectLocation(oldID, "versions")
 		x.expectLocation(otherID, "delivered")
 		x.expectWarning("version_unconfirmed", false)
-		x.expectWarning("history_incomplete", true)
+		x.expectWarning("history_incomplete", false)
 	})
 }

@@ -3,12 +3,9 @@ package base_test
 import (
 	"testing"
 	"time"
-
-	"courier/internal/knownbug"
 )
 
 func TestRestoredBaseRunsTheHookForAnUnrecordedDelivery(t *testing.T) {
-	knownbug.Expect(t, "B11", "expected the forgotten delivery")
 	runRestoreTest(t, func(x restoreFleet) {
 		uplink := x.startUplink(false)
 		restore := x.backUpNode(x.base)

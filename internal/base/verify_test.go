@@ -46,7 +46,7 @@ func TestChecksumsFailWhileTheHistoryLacksDeliveries(t *testing.T) {
 		x.sendText("forgotten", "1")
 		x.fast.Visit(x.station, x.base)
 		restore()
-		x.fast.Visit(x.base, x.station, x.base)
+		x.fast.Visit(x.base)
 		if x.base.Service.(*base.Service).ExportChecksums(x.Context()) == nil {
 			t.Error("an incomplete list was exported without an error")
 		}

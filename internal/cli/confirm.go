@@ -22,9 +22,9 @@ First stop any other base for good. Then let the relays that visited last call a
 brings the acks back. After this command the base delivers every file, so one whose ack has
 not come back may be delivered a second time.
 
-A file that may be older than a delivery which the history lacks goes to versions/, and takes
-its path once its station confirms that it is the newest. If a station will never answer,
---accept-versions gives such files their paths, at the risk of replacing a newer version.
+Each station also tells the base which versions its history lacks, and its files wait for that.
+If a station will never answer, or cannot tell whether a file is the newest version,
+--accept-versions delivers the waiting files, at the risk of replacing a newer version.
 
 Exit codes: 0 the base delivers, 1 failure, 2 invalid usage.`,
 		Example: "  courier confirm -d base",
@@ -44,6 +44,6 @@ Exit codes: 0 the base delivers, 1 failure, 2 invalid usage.`,
 	}
 	addNodeDirectoryFlag(command)
 	command.Flags().BoolVar(&confirmation.AcceptsHistory, "accept-history", false, "also stop status and verify from reporting the deliveries that the history lacks")
-	command.Flags().BoolVar(&confirmation.AcceptsVersions, "accept-versions", false, "also give unconfirmed versions their paths, without waiting for their stations")
+	command.Flags().BoolVar(&confirmation.AcceptsVersions, "accept-versions", false, "also deliver the files that may not be the newest versions, without waiting for their stations")
 	return command
 }

@@ -19,8 +19,10 @@ func findFactSubject(author fleet.NodeID, fact Body) fleet.NodeID {
 		return fact.Node
 	case *Mark:
 		return fact.Relay
-	case *RunOrder, *Clearance, *VersionList:
+	case *RunOrder, *Clearance, *versionList:
 		return author
+	case *Recorded:
+		stations = fact.Files.ListStations()
 	case *Ack:
 		stations = fact.Files.ListStations()
 	case *Expiry:

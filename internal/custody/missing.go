@@ -126,7 +126,9 @@ func sortFacts(facts []*Record) []*Record {
 		switch record.kind {
 		case KindArchival: // It precedes the acks, which would otherwise free the station's copies.
 			return 2*int(KindAck) - 1
-		case KindClearance: // It follows its version list, without which it looks like one of release 0.2.0.
+		case KindRecorded: // It precedes the takeover, which would otherwise start a larger export.
+			return 2*int(KindTakeover) - 1
+		case KindClearance: // It follows the version list of an older station, without which a base takes it for another release's.
 			return 2*int(KindVersionList) + 1
 		}
 		return 2 * int(record.kind)

@@ -37,6 +37,7 @@ const (
 	KindClearance      Kind = 10
 	KindVersionList    Kind = 11
 	KindArchival       Kind = 12
+	KindRecorded       Kind = 13
 
 	KindProfile          Kind = 16
 	KindHoldings         Kind = 17
@@ -80,6 +81,7 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindClearance:      readClearance,
 	KindVersionList:    readVersionList,
 	KindArchival:       readArchival,
+	KindRecorded:       readRecorded,
 
 	KindProfile:          readProfile,
 	KindHoldings:         readHoldings,

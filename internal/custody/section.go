@@ -46,7 +46,7 @@ const (
 const rosterKind Kind = 0
 
 // stationFactKinds are the kinds whose subject is a station. That of a certificate may be another node.
-var stationFactKinds = []Kind{KindCertificate, KindAck, KindExpiry, KindRunOrder, KindClearance, KindVersionList, KindArchival}
+var stationFactKinds = []Kind{KindCertificate, KindAck, KindExpiry, KindRunOrder, KindClearance, KindVersionList, KindArchival, KindRecorded}
 
 // direction names the two ends of a comparison.
 type direction struct {

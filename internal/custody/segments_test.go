@@ -23,7 +23,7 @@ var getRandomHalf = sync.OnceValue(func() IDSet {
 func TestNoOtherRecordOutgrowsAFrame(t *testing.T) {
 	files, base, station := getRandomHalf(), startNode(testBaseID, 1), startNode(firstTestStationID, 1)
 	base.ChangeRequests(func(all *Request) { all.Expedite = files })
-	station.PublishVersionList(&VersionList{Known: files})
+	station.PublishClearance(TakeoverID{}, files)
 	runContact(t, base, station) // which decodes every record
 	if expedited := station.Expedited(); expedited.Len() < files.Len()/5 || !files.ContainsAll(expedited) {
 		t.Errorf("the station expedites %d files, expected at least a fifth of the %d requested", expedited.Len(), files.Len())

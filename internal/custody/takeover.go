@@ -32,11 +32,13 @@ func (id TakeoverID) isLaterThan(other TakeoverID) bool {
 	return cmp.Or(cmp.Compare(id.ReplacedCount, other.ReplacedCount), cmp.Compare(id.Token, other.Token)) > 0
 }
 
-func appendTakeoverID(b []byte, id TakeoverID) []byte {
+// AppendTakeoverID appends the encoding of id.
+func AppendTakeoverID(b []byte, id TakeoverID) []byte {
 	return wire.AppendUint64(wire.AppendUvarint(b, id.ReplacedCount), id.Token)
 }
 
-func readTakeoverID(d *wire.Decoder) TakeoverID { return TakeoverID{d.ReadInt(), d.ReadUint64()} }
+// ReadTakeoverID reverses [AppendTakeoverID].
+func ReadTakeoverID(d *wire.Decoder) TakeoverID { return TakeoverID{d.ReadInt(), d.ReadUint64()} }
 
 // Kind implements [Body].
 func (*Takeover) Kind() Kind { return KindTakeover }
@@ -81,11 +83,11 @@ func (c *Clearance) implies(other Body) bool {
 }
 
 func (c *Clearance) appendTo(b []byte) []byte {
-	return AppendIDSet(wire.AppendUvarint(appendTakeoverID(b, c.Takeover), c.Epoch), c.Files)
+	return AppendIDSet(wire.AppendUvarint(AppendTakeoverID(b, c.Takeover), c.Epoch), c.Files)
 }
 
 func readClearance(d *wire.Decoder) Body {
-	return &Clearance{readTakeoverID(d), readEpoch(d), ReadIDSet(d)}
+	return &Clearance{ReadTakeoverID(d), readEpoch(d), ReadIDSet(d)}
 }
 
 // GetTakeover returns the latest takeover, or nil.
@@ -137,4 +139,56 @@ func (l *Ledger) IsCleared(takeover TakeoverID, id manifest.FileID) bool {
 		return clearance.Takeover == takeover &&
 			(clearance.Files.Contains(id) || l.CompareRuns(id.Station, id.Epoch, clearance.Epoch) > 0)
 	})
+}
+
+// SubtractCleared returns files without those that their stations have cleared for takeover.
+func (l *Ledger) SubtractCleared(takeover TakeoverID, files IDSet) IDSet {
+	for _, record := range l.listFacts(KindClearance) {
+		clearance := record.Body.(*Clearance)
+		if clearance.Takeover != takeover {
+			continue
+		}
+		files = files.Subtract(clearance.Files)
+		var laterRuns IDSetBuilder
+		for first := range files.SelectStation(record.Author).Ranges() {
+			if l.CompareRuns(first.Station, first.Epoch, clearance.Epoch) > 0 {
+				laterRuns.AddSet(NewEpochSet(first.Station, first.Epoch))
+			}
+		}
+		files = files.Subtract(laterRuns.Build())
+	}
+	return files
+}
+
+// TakeoverAnswer is what the facts of one station answer to the latest takeover.
+type TakeoverAnswer struct {
+	Takeover     TakeoverID
+	HasClearance bool
+	// FirstNewIDs has, for each clearance, the ID that follows every offered file of the answering run.
+	FirstNewIDs []manifest.FileID
+	// HasVersionList reports an answer of release 0.3.0 or 0.4.0, which exports no rows.
+	HasVersionList bool
+}
+
+// GetTakeoverAnswer returns the zero value if there is no takeover.
+func (l *Ledger) GetTakeoverAnswer(station fleet.NodeID) (answer TakeoverAnswer) {
+	latest := l.GetTakeover()
+	if latest == nil {
+		return answer
+	}
+	answer.Takeover = latest.ID()
+	for _, record := range l.listFactsAbout(KindClearance, station) {
+		if clearance := record.Body.(*Clearance); clearance.Takeover == latest.ID() {
+			answer.HasClearance = true
+			for first, last := range clearance.Files.SelectFiles().Ranges() {
+				if last.Epoch == clearance.Epoch && last.Sequence == manifest.FirstPartSequence-1 {
+					answer.FirstNewIDs = append(answer.FirstNewIDs, first)
+				}
+			}
+		}
+	}
+	answer.HasVersionList = slices.ContainsFunc(l.listFactsAbout(KindVersionList, station), func(record *Record) bool {
+		return record.Body.(*versionList).takeover == latest.ID()
+	})
+	return answer
 }

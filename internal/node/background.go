@@ -103,8 +103,10 @@ func (n *Node) countFact(_, added *custody.Record) {
 	n.state.factCount++
 	switch added.Body.(type) {
 	case *custody.Ack, *custody.Expiry, *custody.Archival, *custody.Revocation,
-		*custody.Clearance, *custody.RunOrder, *custody.VersionList: // A restored base awaits these.
+		*custody.Clearance, *custody.RunOrder: // A restored base awaits these.
 		n.state.needsRemoval = true
+	case *custody.Takeover, *custody.Recorded:
+		n.Takeovers.Notify()
 	}
 	n.RequestFlush()
 }

@@ -60,6 +60,8 @@ type Node struct {
 	// an earlier one. Reading ahead hides the disk's latency, and costs several MiB for each request.
 	ReadAheadSlots concurrency.Semaphore
 	AckQueue       AckQueue
+	// Takeovers is notified of each fact that may change what a station must export.
+	Takeovers concurrency.Signal
 
 	unofferedFile unofferedFile
 	archiveTimes  archiveTimes
@@ -102,7 +104,9 @@ type State struct {
 	prerequisiteCount, savedPrerequisiteCount uint64
 	// expectsOtherRuns is set while the base's takeover is recent, so that unknown runs are its predecessors.
 	expectsOtherRuns bool
-	turnClock        turnClock
+	// recorded has the IDs that the base's own store has reported since it last lost entries.
+	recorded  custody.IDSet
+	turnClock turnClock
 }
 
 // Open restores a node from disk. The caller starts [Node.Run] before any contact.
@@ -130,6 +134,7 @@ func Open(options Options) (*Node, error) {
 		archiveTimes:   archiveTimes{fileSystem: options.FS, path: filepath.Join(options.StoreDirectory, "archive-times")},
 		ReadAheadSlots: concurrency.NewSemaphore(readAheadSlotCount),
 		flushRequests:  concurrency.NewSignal(),
+		Takeovers:      concurrency.NewSignal(),
 		state: State{
 			Ledger:            custody.NewLedger(self.ID, epoch, self),
 			errorsByOperation: map[string]error{},
@@ -169,9 +174,10 @@ func Open(options Options) (*Node, error) {
 	}
 	if self.Role == fleet.RoleStation {
 		n.loadUnoffered()
-		var clearance *custody.Clearance
-		n.WithState(func(*State) { clearance = n.prepareClearance() })
-		n.answerTakeover(clearance)
+		n.WithState(func(*State) { n.answerTakeover() })
+	}
+	if self.Role == fleet.RoleBase {
+		n.WithState(func(*State) { n.publishRecorded() })
 	}
 	return n, nil
 }
@@ -232,7 +238,6 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 			firstErr = err
 		}
 	}
-	var clearance *custody.Clearance
 	n.WithState(func(s *State) {
 		hasNewKeys := false
 		for _, record := range valid {
@@ -252,12 +257,11 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 		case fleet.RoleBase:
 			n.defendTakeover()
 		case fleet.RoleStation:
-			clearance = n.prepareClearance()
+			n.answerTakeover()
 			n.checkRoundTrip()
 		default:
 		}
 	})
-	n.answerTakeover(clearance)
 	n.answerPieceQueries()
 	return valid, firstErr
 }

@@ -74,5 +74,8 @@ func (n *Node) RequireExtraPieces(id manifest.FileID, count int) {
 
 // MarkDelivered acks files that the base has durably delivered.
 func (n *Node) MarkDelivered(files custody.IDSet) {
-	n.WithState(func(s *State) { s.Ledger.Acknowledge(files) })
+	n.WithState(func(s *State) {
+		s.Ledger.Acknowledge(files)
+		s.recorded = s.recorded.Union(files.SelectFiles())
+	})
 }

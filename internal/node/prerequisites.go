@@ -33,12 +33,12 @@ func (n *Node) isPrerequisite(fact *custody.Record) bool {
 	case *custody.Certificate:
 		certificate, isKnown := n.Keyring.GetCertificate(body.Node)
 		return isKnown && certificate.Role != fleet.RoleRelay
-	case *custody.Revocation, *custody.RunOrder, *custody.Takeover, *custody.Clearance, *custody.VersionList:
+	case *custody.Revocation, *custody.RunOrder, *custody.Takeover, *custody.Clearance:
 		return true
 	case *custody.Ack: // Only the history of a restored base lacks any.
 		return n.Identity.Role == fleet.RoleBase && n.state.Ledger.GetTakeover() != nil
 	}
-	return false
+	return fact.Body.Kind() == custody.KindVersionList
 }
 
 // OpenFactReplica merges the facts at path, and makes [Node.Flush] save the prerequisites there. The base's

@@ -58,7 +58,10 @@ func (n *Node) isCleared(id manifest.FileID) bool {
 
 // ReportHistoryLoss durably narrows the scope to [DeliverCleared], because the base's history is damaged.
 func (n *Node) ReportHistoryLoss() error {
-	n.WithState(func(*State) { n.beginTakeover("the delivery log and the index are both missing or damaged") })
+	n.WithState(func(s *State) {
+		s.recorded = custody.IDSet{}
+		n.beginTakeover("the history or the imported rows are missing or damaged in both replicas")
+	})
 	return n.Lineage.Save()
 }
 
@@ -67,13 +70,26 @@ func (n *Node) ConfirmBase() (wasRestricted bool, err error) {
 	n.WithState(func(s *State) {
 		scope := n.computeScope()
 		if scope == DeliverNothing {
-			s.Ledger.PublishTakeover(n.renewToken())
+			n.publishTakeover(n.renewToken())
 		}
 		wasRestricted = scope != DeliverAll
 		n.Lineage.Update(func(own *lineage.State) { own.IsCatchingUp = false })
 		s.needsRemoval = true
 	})
 	return wasRestricted, n.Flush()
+}
+
+// publishTakeover requires the mutex.
+func (n *Node) publishTakeover(token uint64) {
+	n.state.Ledger.PublishTakeover(token)
+	n.publishRecorded()
+}
+
+// publishRecorded tells the stations which rows the history has, if the latest takeover is this store's. It requires the mutex.
+func (n *Node) publishRecorded() {
+	if latest := n.state.Ledger.GetTakeover(); latest != nil && latest.Token == n.Lineage.GetState().Token {
+		n.state.Ledger.PublishRecorded(latest.ID(), n.state.recorded)
+	}
 }
 
 func (n *Node) renewToken() uint64 {
@@ -90,7 +106,7 @@ func (n *Node) beginTakeover(evidence string) {
 			own.MarkRestored(n.state.Now().UTC())
 			own.NeedsAnswers = true
 		})
-		n.state.Ledger.PublishTakeover(n.renewToken())
+		n.publishTakeover(n.renewToken())
 		n.Logger.Error(`holding back the files that another base may have delivered; see "courier confirm --help"`, "evidence", evidence)
 	}
 }
@@ -118,7 +134,7 @@ func (n *Node) defendTakeover() {
 	case token == 0 && latest != nil:
 		n.beginTakeover("another base has announced a takeover")
 	case token != 0 && (latest == nil || latest.Token != token && !slices.Contains(latest.Replaced, token)):
-		n.state.Ledger.PublishTakeover(token)
+		n.publishTakeover(token)
 	}
 }
 

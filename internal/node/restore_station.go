@@ -3,7 +3,6 @@ package node
 import (
 	"slices"
 
-	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/node/lineage"
@@ -48,55 +47,23 @@ func (n *Node) checkRoundTrip() {
 	}
 }
 
-// prepareClearance returns the argument of answerTakeover, or nil if this store has answered the latest takeover
-// and cleared every unoffered file. The answer of a lost store says nothing about the files of this one.
-// The caller holds the mutex.
-func (n *Node) prepareClearance() *custody.Clearance {
+// answerTakeover publishes a clearance, unless this store has answered the latest takeover and cleared every unoffered file.
+// The answer of a lost store says nothing about the files of this one. The caller holds the mutex.
+func (n *Node) answerTakeover() {
 	ledger, unoffered := n.state.Ledger, &n.state.unoffered
 	latest := ledger.GetTakeover()
 	if latest == nil || latest.ID() == unoffered.answered {
-		return nil
+		return
 	}
 	unoffered.answered = latest.ID()
-	// A power loss or damage can take either half of an answer.
-	own, answer := n.Lineage.GetState(), ledger.GetTakeoverAnswer(n.Identity.ID)
-	isAnswered := slices.ContainsFunc(answer.VersionLists, func(list *custody.VersionList) bool { return own.HasRun(list.Epoch) }) &&
-		slices.ContainsFunc(answer.FirstNewIDs, func(first manifest.FileID) bool { return own.HasRun(first.Epoch) })
+	own := n.Lineage.GetState()
+	isAnswered := slices.ContainsFunc(ledger.GetTakeoverAnswer(n.Identity.ID).FirstNewIDs, func(first manifest.FileID) bool { return own.HasRun(first.Epoch) })
 	// Any earlier answer covers this run, which declares itself later before it offers a file.
 	for first := range unoffered.getFiles().Ranges() {
 		isAnswered = isAnswered && (first.Epoch == n.Epoch || ledger.IsCleared(latest.ID(), first))
 	}
-	if isAnswered {
-		return nil
-	}
-	return &custody.Clearance{Takeover: latest.ID(), Epoch: n.Epoch, Files: unoffered.getFiles()}
-}
-
-// VersionLister is implemented by the store of a station.
-type VersionLister interface {
-	// ListVersions returns a list whose Takeover and Epoch are not set.
-	ListVersions() (*custody.VersionList, error)
-}
-
-// answerTakeover publishes clearance, unless it is nil, together with a version list. The list takes a scan of
-// the whole history, so a run makes one attempt. The caller must not hold the mutex.
-func (n *Node) answerTakeover(clearance *custody.Clearance) {
-	if clearance == nil {
-		return
-	}
-	var list *custody.VersionList
-	if lister, isLister := n.Store.(VersionLister); isLister {
-		var err error
-		if list, err = lister.ListVersions(); err != nil {
-			n.Logger.Warn("cannot list the versions for the restored base, which may ask for files again", "error", err)
-		}
-	}
-	n.WithState(func(s *State) {
+	if !isAnswered {
 		n.declareRun()
-		if list != nil {
-			list.Takeover, list.Epoch = clearance.Takeover, clearance.Epoch
-			s.Ledger.PublishVersionList(list)
-		}
-		s.Ledger.PublishClearance(clearance.Takeover, clearance.Files)
-	})
+		ledger.PublishClearance(latest.ID(), unoffered.getFiles())
+	}
 }

@@ -21,7 +21,7 @@ type unofferedSet struct {
 	files     custody.IDSet
 	offered   []manifest.FileID // not yet subtracted from files
 	isChanged bool
-	// answered is the latest takeover that prepareClearance has seen.
+	// answered is the latest takeover that answerTakeover has seen.
 	answered custody.TakeoverID
 }
 

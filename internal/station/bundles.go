@@ -25,20 +25,10 @@ const (
 // updateBundling gives the store the present conditions, and describes the open contacts. A station that has not
 // heard of its base counts on the order of upgrades. If the base then turns out to be older, the members travel alone.
 func (s *Service) updateBundling(ctx context.Context) (contact bundling.Contact) {
-	conditions := store.Bundling{Policy: bundling.NewPolicy(), IsOnTrial: s.IsOnTrial != nil && s.IsOnTrial()}
-	if s.BundlingPolicy != nil {
-		conditions.Policy = *s.BundlingPolicy
-	}
+	conditions := store.Bundling{IsOnTrial: s.IsOnTrial != nil && s.IsOnTrial()}
 	var isConnected bool
 	s.Node.WithState(func(state *node.State) {
-		state.Scheduler.SetTime(state.Now())
-		for id, profile := range state.Ledger.Profiles() {
-			isServing := len(profile.Stations) == 0 || slices.Contains(profile.Stations, s.Identity.ID)
-			if profile.Role == fleet.RoleRelay && isServing && !state.Scheduler.IsMissing(id) {
-				conditions.Policy = conditions.LimitToRelay(profile.Usage.QuotaBytes)
-			}
-		}
-		conditions.Policy = conditions.LimitToContacts(state.Scheduler.Visits()).FitToBacklog(state.Scheduler.FileBytes(), state.Scheduler.FileCount())
+		conditions.Policy = s.limitBundlingPolicy(state).FitToBacklog(state.Scheduler.FileBytes(), state.Scheduler.FileCount())
 		health := state.Ledger.GetHealth(state.Scheduler.BaseID())
 		conditions.IsBaseIncapable = health != nil && !health.SupportsBundles()
 		conditions.HasUrgentLink, isConnected = state.Scheduler.HasUrgentLink(), state.Scheduler.HasContacts()
@@ -52,6 +42,22 @@ func (s *Service) updateBundling(ctx context.Context) (contact bundling.Contact)
 	}
 	s.store.SetBundling(conditions)
 	return contact
+}
+
+// limitBundlingPolicy returns the policy for the station's relays and recent contacts.
+func (s *Service) limitBundlingPolicy(state *node.State) bundling.Policy {
+	policy := bundling.NewPolicy()
+	if s.BundlingPolicy != nil {
+		policy = *s.BundlingPolicy
+	}
+	state.Scheduler.SetTime(state.Now())
+	for id, profile := range state.Ledger.Profiles() {
+		isServing := len(profile.Stations) == 0 || slices.Contains(profile.Stations, s.Identity.ID)
+		if profile.Role == fleet.RoleRelay && isServing && !state.Scheduler.IsMissing(id) {
+			policy = policy.LimitToRelay(profile.Usage.QuotaBytes)
+		}
+	}
+	return policy.LimitToContacts(state.Scheduler.Visits())
 }
 
 // hasAwaitedMembers reports whether members wait for a bundle, other than those that no open contact would carry.

@@ -21,7 +21,7 @@ func (s *Service) listUnknownIDs() (versions, parts []manifest.FileID) {
 	for _, id := range s.store.SelectUnknown(mentioned) {
 		if id.IsFile() {
 			versions = append(versions, id)
-		} else {
+		} else if !id.IsExport() {
 			parts = append(parts, id)
 		}
 	}

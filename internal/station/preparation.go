@@ -42,10 +42,10 @@ func (s *Service) readContactCauses() (resends resendRequests, settled custody.I
 // IsPreparingFiles implements [role.Service].
 func (s *Service) IsPreparingFiles() bool {
 	resends, settled := s.readContactCauses()
-	p, hasAwaitedMembers := &s.preparation, s.hasAwaitedMembers()
+	p, hasAwaitedPayloads := &s.preparation, s.hasAwaitedMembers() || s.isExportDue()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return s.store.IsSalvaging() || hasAwaitedMembers || p.flushCount.Load() > 0 || !resends.files.Equal(p.attemptedResends.files) ||
+	return s.store.IsSalvaging() || hasAwaitedPayloads || p.flushCount.Load() > 0 || !resends.files.Equal(p.attemptedResends.files) ||
 		!reflect.DeepEqual(resends.queries, p.attemptedResends.queries) || p.hasRefusedFiles && !settled.Equal(p.scannedSettled)
 }
 

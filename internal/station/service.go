@@ -46,6 +46,7 @@ type Service struct {
 	rejected       rejectedPayloads
 	unacknowledged unacknowledgedFiles
 	stalls         stallTracker
+	exporter       exporter
 	// resendResults maps each file that the base asks for again to the error of its resend, or nil.
 	resendResults sync.Map
 	// resendRetries has an entry for each error in resendResults. Only resendRequestedFiles uses it.
@@ -163,6 +164,7 @@ func (s *Service) Run(ctx context.Context) {
 	context.AfterFunc(ctx, s.sourceFS.StopWaiting)
 	group.Go(func() { repeatEverySecond(ctx, func() { s.checkRefusedSources(ctx) }) })
 	group.Go(func() { s.runBundling(ctx) })
+	group.Go(func() { s.runExports(ctx) })
 	group.Go(func() { s.store.RunImprovements(ctx) })
 	group.Go(func() { s.runDeltaReviews(ctx) })
 	group.Go(func() { s.runStallReviews(ctx) })

@@ -150,10 +150,9 @@ MUTATIONS = {
     "restored-base-drops-revert": Mutation(
         "base/store/placement", "in.repeatsLatest() && in.isLatestCurrent()", "in.repeatsLatest()", "P5 the newest",
         scenario="RevertAfterAForgottenVersion"),
-    "restored-base-ignores-known-gap": Mutation(
-        "base/store/placement", "in.GapAfterCandidate == KnownGap", "false", "P5 no older", "base-restore,link-fault"),
-    "restored-base-ignores-possible-gap": Mutation(
-        "base/store/placement", "case in.GapAfterCandidate.NeedsConfirmation():", "case false:", "P5 no older", "base-restore,link-fault,relay-loss"),
+    "restored-base-imports-no-owner": Mutation(
+        "base/store/delivery", "row.Outcome = history.Delivered\n", "row.Outcome = history.Late\n", "P5 |P2 a file is delivered once|P3 ", "base-restore,link-fault"),
+    "restored-base-ignores-open-rows": Mutation("base/store/placement", "case in.isUncertain():", "case false:", "base/store/placement.TestRestoreRuleKeepsThePromises"),
     "lost-id-keeps-its-position": Mutation(
         "station/store", "case src.secret.Version >= a.latest.Version:", "case true:", "P5 the newest", scenario="RevertToALostVersion"),
     "restored-base-skips-hook": Mutation(
@@ -176,9 +175,9 @@ MUTATIONS = {
     "missing-file-archived": Mutation(
         "base/store/upload", "recordResult(entry, false)", "recordResult(entry, true)", "P4 an unarchived file",
         scenario="RecoverFetchesASupersededVersion"),
-    "unconfirmed-upload-archived": Mutation(
-        "base/store/upload", "if isUnconfirmed {\n\t\t\treturn r.archival", "if false {\n\t\t\treturn r.archival", "P5 the newest version is current",
-        scenario="DiskLossAfterTheUploadOfAnUnconfirmedVersion"),
+    "restored-base-uploads-at-once": Mutation(
+        "base/store/delivery", "in.AwaitsImport(entry.ID) || in.MayHaveReplacedLatest(), err", "false && in.WasRestored, err", "P5 |P3 the hook gets",
+        "base-restore,hook-failure,moving-hook"),
     "lost-resend-stays-unarchived": Mutation("base/outlook.go", "s.archiveResentFiles()", "", "a node serves", scenario="SecondDiskLossTakesTheResends"),
     "lost-resend-unreported": Mutation(
         "station/catalogue.go", "failed.Contains(id)", "false && failed.Contains(id)", "recover finishes", scenario="RecoverGivesUpAFileWhoseResendIsLost"),

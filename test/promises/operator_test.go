@@ -41,6 +41,10 @@ func (t *trial) drainFleet(ctx context.Context) error {
 			t.history.RecordEvent(rules.ConfirmationEvent{})
 			t.abortOnError(t.base.runCommand(ctx, "confirm").err)
 		}
+		if round-progressRound == 5 && t.history.HasWarning(t.base.name, "version_unconfirmed") {
+			t.history.RecordEvent(rules.ConfirmationEvent{AcceptsVersions: true})
+			t.abortOnError(t.base.runCommand(ctx, "confirm", "--accept-versions").err)
+		}
 		for _, station := range t.listNodes(rules.RoleStation) {
 			t.abortOnError(station.resendDamagedFiles(ctx))
 		}

@@ -25,6 +25,8 @@ type clients struct {
 	hasStagedPush bool
 	desiredPushes desired.Store // the settings for relays
 	runsRecover   bool
+	// unconfirmedRoundCount counts the consecutive rounds with the warning version_unconfirmed.
+	unconfirmedRoundCount int
 }
 
 // sendEndpoint decodes each file into the type that the rules read.

@@ -16,6 +16,8 @@ const (
 	quickRoundCount = 10
 	maxRoundCount   = 22
 	slowRoundDelay  = 4 * day
+
+	acceptanceRoundCount = 5
 )
 
 // settleFleet makes contacts without faults until nothing is outstanding. Only then does it expire
@@ -89,6 +91,7 @@ func (t *trial) followRunbook(round int, stationTasks []func(*machine)) {
 		_, err := api.ConfirmEndpoint.Call(context.Background(), t.base.getClient(), api.Confirmation{})
 		t.requireSuccess(err)
 	}
+	t.acceptVersionsIfDue()
 	hasStrandedPieces := slices.ContainsFunc(t.listMachines(), func(m *machine) bool { return t.history.HasWarning(m.Name, "pieces_stranded") })
 	for _, station := range t.stations {
 		station.resendDamagedFiles()
@@ -98,6 +101,19 @@ func (t *trial) followRunbook(round int, stationTasks []func(*machine)) {
 		for _, runTask := range stationTasks {
 			runTask(station)
 		}
+	}
+}
+
+// acceptVersionsIfDue gives up on a station that has not confirmed a version within acceptanceRoundCount round trips.
+func (t *trial) acceptVersionsIfDue() {
+	if t.unconfirmedRoundCount++; !t.history.HasWarning(t.base.Name, "version_unconfirmed") {
+		t.unconfirmedRoundCount = 0
+	}
+	if t.unconfirmedRoundCount > acceptanceRoundCount {
+		t.unconfirmedRoundCount = 0
+		t.recordEvent(rules.ConfirmationEvent{AcceptsVersions: true})
+		_, err := api.ConfirmEndpoint.Call(context.Background(), t.base.getClient(), api.Confirmation{AcceptsVersions: true})
+		t.requireSuccess(err)
 	}
 }
 

@@ -58,7 +58,7 @@ func TestScenarioRecoverFetchesAFileThatOnlyACatalogueNames(test *testing.T) {
 	})
 }
 
-func TestScenarioDiskLossAfterTheUploadOfAnUnconfirmedVersion(test *testing.T) {
+func TestScenarioDiskLossWhileTheHookWaitsForAnImport(test *testing.T) {
 	runScenario(test, nil, func(t *trial) {
 		t.stopUploads()
 		t.deliverVersions(1)

@@ -150,6 +150,10 @@ func (s *Store) runAssembly(file *stagedFile) {
 		if err = s.assembleBundle(file); err == nil {
 			return
 		}
+	case file.secret.IsExport:
+		if err = s.importRows(file); err == nil {
+			return
+		}
 	case !file.isIncrement():
 		err = s.chains.assembleVersion(file)
 	default:

@@ -240,11 +240,11 @@ func (s *Store) dropMember(file *stagedFile, state fileState, reason error) {
 
 // checkMemberHold is checkHold for a member of parent that is not staged. It requires mutex.
 func (s *Store) checkMemberHold(parent *stagedFile, id manifest.FileID) error {
-	switch other := s.files[id]; {
+	switch other, err := s.files[id], s.checkRestoreHold(id); {
 	case s.options.Keys != nil && s.options.Keys.IsBeyondCutOff(id, parent.signerGeneration):
 		return errBeyondCutOff
-	case s.options.Restore.IsHeld(id):
-		return errHeld
+	case err != nil:
+		return err
 	case other != nil && !other.state.acceptsWrites():
 		return errOtherCopy
 	default:

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -137,6 +138,10 @@ func (s *Store) finishBatch(batch []*delivery.Delivery) (outdated []*delivery.De
 		switch {
 		case d.Err == nil:
 			s.markRenamed(d)
+		case errors.Is(d.Err, delivery.ErrUndecided):
+			file := s.files[d.StagedID]
+			s.stopDelivery(file, stateHeld, d.Err)
+			s.dependencies.wakeDependents(file) // The version that it waits for may be one of them.
 		case d.CountAttempt():
 			outdated = append(outdated, d)
 		default:

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"courier/internal/base/store/basis"
+	"courier/internal/base/store/staging"
 	"courier/internal/base/store/tree"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -102,10 +103,18 @@ func (a *deltaAssembly) assembleVersion() error {
 			return a.spliceVersion(known, path == a.chain.basis.Path)
 		})
 	})
-	if errors.Is(err, errUnusable) {
+	if errors.Is(err, errUnusable) && !a.hasVerifiedContent() {
 		return cmp.Or(a.makeRoomForReplacement(), err)
+	} else if errors.Is(err, errUnusable) {
+		return nil
 	}
 	return err
+}
+
+// hasVerifiedContent reports whether an earlier assembly has left the content, as for a file that waited for its successor.
+func (a *deltaAssembly) hasVerifiedContent() bool {
+	info, err := a.store.fs.Stat(a.file.content.Path)
+	return err == nil && a.file.content.MayExist && info.Size() == a.entry.SizeBytes && a.store.finishDeliverable(a.file) == nil
 }
 
 // answerInquiry reports whether the newest delivery of an inquiry's path had its content, wherever that is now.
@@ -152,6 +161,9 @@ func (a *deltaAssembly) listOtherCopies() (paths []string) {
 	s := a.store
 	if a.delta.Previous.Station == a.file.ID.Station {
 		paths = append(paths, s.chains.directory.GetFile(a.delta.Previous).Path)
+		if s.deliveries.ListUndecided().Contains(a.delta.Previous) {
+			paths = append(paths, s.staging.NewPayload(a.delta.Previous, staging.DataSuffix).Path)
+		}
 	}
 	s.deliveries.LockTree()
 	defer s.deliveries.UnlockTree()

@@ -177,7 +177,7 @@ func (x *dependencyIndex) isPreviousExpected(file *stagedFile) bool {
 	case x.isBasisIdle(id) || s.chains.hasContent(file.ID): // A restore has lost the acks.
 		return false
 	default:
-		return !id.IsFile() || !s.options.Restore.IsHeld(id)
+		return s.checkRestoreHold(id) == nil
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"courier/internal/base/store/upload"
 	"courier/internal/custody"
@@ -33,26 +32,6 @@ func TestUploadCopyOfAFileThatBecameADirectoryIsNotCurrent(t *testing.T) {
 	})
 }
 
-func TestStubHookGetsAnUnconfirmedFileAfterAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		x, f, outageEnd := newMemoryFixture(t), newSource(2, "b", 10), time.Now().Add(3*time.Hour)
-		x.interruptHook(newSource(1, "a", 10), x.buildStubWriter(""))
-		x.restartStore(setHook(func(upload.Notification) error { return nil }))
-		synctest.Wait()
-		x.restartStore(setTakeover(true), setHook(func(upload.Notification) error {
-			if time.Now().Before(outageEnd) {
-				return errors.New("exit status 1")
-			}
-			return nil
-		}))
-		x.sendFiles(f)
-		time.Sleep(4 * time.Hour)
-		if synctest.Wait(); x.store.GetSummary().UnnotifiedFiles != 0 {
-			t.Errorf("the file is still pending: %v", x.store.GetSummary().NotifyErr)
-		}
-	})
-}
-
 func TestRestoredBaseDoesNotReadAStubDuringItsRun(t *testing.T) {
 	for _, path := range []string{"d/a", "d/a/b", "d"} {
 		synctest.Test(t, func(t *testing.T) {
@@ -65,7 +44,7 @@ func TestRestoredBaseDoesNotReadAStubDuringItsRun(t *testing.T) {
 				return nil
 			}), "/")
 			release := make(chan struct{})
-			x.restartStore(newAnsweredState(1, custody.IDSet{}, &custody.VersionList{}).install, setHook(func(n upload.Notification) error {
+			x.restoreBase(newAnsweredState(1, custody.IDSet{}), testExport{}, setHook(func(n upload.Notification) error {
 				if n.ID != older.ID {
 					return nil
 				}
@@ -89,13 +68,13 @@ func setEpochOrder(options *Options) {
 	options.CompareRuns = func(_ fleet.NodeID, a, b fleet.Epoch) int { return cmp.Compare(a, b) }
 }
 
-// sendUnorderedVersions leaves newer unconfirmed until setEpochOrder.
+// sendUnorderedVersions leaves newer undecided until setEpochOrder.
 func (x *fixture) sendUnorderedVersions() (older, newer *sourceFile) {
 	older, newer = newSource(5, "a", 10), newSource(1, "a", 20, func(f *sourceFile) { f.ID.Epoch++ })
 	x.restartStore(setAwaitedOrder)
 	x.sendFiles(older)
 	x.sendFiles(newer)
-	x.expectOutcome(newer, history.Unconfirmed)
+	x.expectUndecided(newer)
 	return older, newer
 }
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -35,7 +34,7 @@ func TestInquiryIsJudgedByWhetherItsSourceWasWrittenAgain(t *testing.T) {
 			if test.hasForgottenAck {
 				acked = collectIDs(original, newSource(2, "day", 10))
 			}
-			x.restartStore(newAnsweredState(3, acked, &custody.VersionList{Epoch: 8, WasRestored: true, SinceRestore: collectIDs(inquiry)}).install)
+			x.restoreBase(newAnsweredState(3, acked), testExport{wasRestored: true})
 			x.sendFiles(inquiry)
 			x.expectOutcome(inquiry, test.expected)
 		})

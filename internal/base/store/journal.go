@@ -58,7 +58,7 @@ func createJournalIfMissing(fileSystem vfs.FS, layout tree.Layout) error {
 
 func appendFileRecord(appendRecord recordlog.AppendFunc, file *stagedFile) error {
 	prefix := []byte{recordFile}
-	if file.secret.IsBundle() || file.secret.Encoding.HasLightModel {
+	if file.secret.IsBundle() || file.secret.IsExport || file.secret.Encoding.HasLightModel {
 		prefix = bytes.Clone(bundlePrefix)
 	} else if !hasOnlyBasicFields(file.secret) {
 		prefix = bytes.Clone(extendedFilePrefix)

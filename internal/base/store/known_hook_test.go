@@ -6,21 +6,18 @@ import (
 	"testing/synctest"
 
 	"courier/internal/base/store/upload"
-	"courier/internal/custody"
-	"courier/internal/format/manifest"
 	"courier/internal/knownbug"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
 func TestConfirmedVersionLeavesAnEditedFileAtARestoredBase(t *testing.T) {
-	knownbug.Expect(t, "H11", "has left its path")
 	x := newMemoryFixture(t)
-	older, _ := x.sendUnorderedVersions()
+	older, newer := x.sendUnorderedVersions()
 	x.writeFile(older.outputName(), []byte("a file of a user"))
 	known := collectIDs(older)
-	state := newAnsweredState(6, known, &custody.VersionList{Known: known, Covered: known})
-	x.restartStore(setEpochOrder, state.install)
+	x.restoreBase(newAnsweredState(6, known), testExport{}, setEpochOrder)
+	x.expectOutcome(newer, history.Conflict)
 	x.runMaintenance()
 	if content, err := vfs.ReadFile(x.fs, "/"+older.outputName()); string(content) != "a file of a user" {
 		t.Errorf("the edited file has left its path, although the restore lost no delivery (error %v)", err)
@@ -28,14 +25,14 @@ func TestConfirmedVersionLeavesAnEditedFileAtARestoredBase(t *testing.T) {
 }
 
 func TestResendTakesItsPathAfterARestoreOfBothEnds(t *testing.T) {
-	knownbug.Expect(t, "H2", "(exists: false)")
 	x, original := newMemoryFixture(t), newSource(1, "a", 10)
-	known, resend := collectIDs(original), newOldResend(3, original)
+	resend := newOldResend(3, original)
 	acked := collectIDs(original, newSource(2, "forgotten by both", 20))
-	x.restartStore(newAnsweredState(3, acked, &custody.VersionList{Known: known, Covered: known, WasRestored: true}).install)
+	x.restoreBase(newAnsweredState(3, acked), testExport{[]*sourceFile{original}, true})
+	requireSuccess(t, x.store.deliveries.RecordResendRequest(collectIDs(original)))
 	x.sendFiles(resend)
 	x.runMaintenance()
-	requireSuccess(t, x.store.AcceptVersions(), x.store.RemoveSettled(func(manifest.FileID) bool { return false }))
+	x.acceptVersions()
 	x.expectTree(map[string]*sourceFile{resend.outputName(): resend})
 }
 
@@ -60,7 +57,7 @@ func TestStubThatIsNewerThanTheBackupBlocksNoVersion(t *testing.T) {
 		x.closeStore()
 		requireSuccess(t, x.fs.Remove("/delivery-log/stubs.log"), x.fs.Remove("/store/stubs.log"))
 		known := collectIDs(older)
-		x.restartStore(newAnsweredState(2, known, &custody.VersionList{Known: known, Covered: known}).install)
+		x.restoreBase(newAnsweredState(2, known), testExport{})
 		x.sendFiles(newer)
 		x.expectOutcome(newer, history.Delivered)
 	})
@@ -91,7 +88,6 @@ func TestRunThatACrashInterruptsAfterALongOutageIsRepeated(t *testing.T) {
 }
 
 func TestFileThatWasPendingAtARestoreIsArchivedOnANearlyFullDisk(t *testing.T) {
-	knownbug.Expect(t, "restored-base-loses-pending-upload", "the file is not archived")
 	synctest.Test(t, func(t *testing.T) {
 		x, f := newMemoryFixture(t), newSource(1, "a", 100_000)
 		x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))

@@ -12,19 +12,20 @@ import (
 )
 
 func TestRestoredBaseDoesNotRepeatAMovedFileUnderASecondID(t *testing.T) {
-	knownbug.Expect(t, "H7", "files are")
 	x, original := newMemoryFixture(t), newSource(1, "a", 10)
 	x.sendFiles(original)
 	x.removeOutput()
 	x.restartStore(setTakeover(true))
-	x.sendFiles(newSource(2, "a", 0, copyContentOf(original)))
+	repeat := newSource(2, "a", 0, copyContentOf(original))
+	x.sendFiles(repeat)
+	x.restoreBase(newAnsweredState(3, collectIDs(original)), testExport{rows: []*sourceFile{repeat}})
+	x.expectOutcome(repeat, history.Duplicate)
 	x.expectTree(nil)
 }
 
 func TestForeignFileAtANewPathSurvivesARestoreThatLostDeliveries(t *testing.T) {
-	knownbug.Expect(t, "H11", "expected the outcome")
-	x, known, f := newMemoryFixture(t), collectIDs(newSource(1, "forgotten", 10)), newSource(2, "new", 10)
-	x.restartStore(newAnsweredState(2, known, &custody.VersionList{Known: known, Covered: known}).install)
+	x, forgotten, f := newMemoryFixture(t), newSource(1, "forgotten", 10), newSource(2, "new", 10)
+	x.restoreBase(newAnsweredState(2, collectIDs(forgotten)), testExport{rows: []*sourceFile{forgotten}})
 	x.writeFile(f.outputName(), []byte("a file that a user has written since the restore"))
 	x.sendFiles(f)
 	x.expectOutcome(f, history.Conflict)
@@ -38,7 +39,7 @@ func TestInquiryIsNoDuplicateIfTheAckOfAForgottenVersionIsLost(t *testing.T) {
 		f.Delta.Kind, f.Delta.KnownBytes, f.Delta.Checksum = manifest.DeltaInquiry, 100, manifest.UpdateChecksum(0, original.content)
 	})
 	x.sendFiles(original)
-	x.restartStore(newAnsweredState(3, collectIDs(original), &custody.VersionList{Epoch: 8, WasRestored: true, SinceRestore: collectIDs(inquiry)}).install)
+	x.restoreBase(newAnsweredState(3, collectIDs(original)), testExport{wasRestored: true})
 	x.sendFiles(inquiry)
 	x.expectOutcome(inquiry, history.Delivered)
 }
@@ -60,7 +61,7 @@ func TestArchiveThatWasCopiedBackIsNotDeliveredAgain(t *testing.T) {
 			})
 			x := newChainFixture(t, vfs.NewMemory())
 			x.sendFiles(original)
-			x.restartStore(newAnsweredState(3, test.acked, &custody.VersionList{Epoch: 8, WasRestored: true, SinceRestore: collectIDs(inquiry)}).install)
+			x.restoreBase(newAnsweredState(3, test.acked), testExport{wasRestored: true})
 			x.sendFiles(inquiry)
 			x.expectOutcome(inquiry, history.Duplicate)
 		})

@@ -43,15 +43,6 @@ func collectIDs(files ...*sourceFile) (ids custody.IDSet) {
 	return ids
 }
 
-// newAnsweredState returns the state of a restored base whose station has answered with list, and has cleared
-// the files from firstSequence on.
-func newAnsweredState(firstSequence uint32, acked custody.IDSet, list *custody.VersionList) *confirmedRestoreState {
-	firstID := manifest.FileID{Station: 7, Epoch: 9, Sequence: firstSequence}
-	return &confirmedRestoreState{acked: acked, answer: custody.TakeoverAnswer{
-		HasClearance: true, FirstNewIDs: []manifest.FileID{firstID}, VersionLists: []*custody.VersionList{list},
-	}}
-}
-
 func TestFileThatChangesAfterItsHashIsNotDelivered(t *testing.T) {
 	memory, f := vfs.NewMemory(), newSource(1, "a", 3000)
 	var damage sync.Once
@@ -176,39 +167,36 @@ func TestOldResendAtARestoredBaseIsJudgedByItsOriginal(t *testing.T) {
 	original, successor := newSource(1, "a", 10), newSource(2, "a", 20)
 	firstResend := newOldResend(3, original)
 	all := collectIDs(original, successor, firstResend)
-	successors := []custody.Successor{{File: original.ID, Next: successor.ID}, {File: firstResend.ID, Next: original.ID}}
+	const waits = history.Unconfirmed
 	for name, test := range map[string]struct {
 		repeated *sourceFile
 		acked    custody.IDSet
-		list     custody.VersionList
+		export   testExport
 		expected history.Outcome
 	}{
-		"only version":        {original, collectIDs(original), custody.VersionList{Known: all, Covered: all}, history.Delivered},
-		"restored station":    {original, collectIDs(original), custody.VersionList{Known: all, Covered: all, WasRestored: true}, history.Unconfirmed},
-		"offered successor":   {original, collectIDs(original), custody.VersionList{Known: all, Covered: all, Successors: successors}, history.Unconfirmed},
-		"delivered successor": {original, all, custody.VersionList{Known: all, Covered: all, Successors: successors}, history.Late},
-		"ack that the station has forgotten": {
-			original, collectIDs(original, successor),
-			custody.VersionList{Known: collectIDs(original), Covered: collectIDs(original), WasRestored: true}, history.Late,
-		},
-		"forgotten resend": {
-			firstResend, collectIDs(original, firstResend),
-			custody.VersionList{Known: all, Covered: all, Successors: successors[1:], Repeats: collectIDs(original)}, history.Delivered,
-		},
-		"forgotten resend with a delivered successor": {
-			firstResend, all, custody.VersionList{Known: all, Covered: all, Successors: successors, Repeats: collectIDs(original)}, history.Late,
-		},
+		"only version":                                {original, collectIDs(original), testExport{rows: []*sourceFile{original}}, history.Delivered},
+		"restored station":                            {original, collectIDs(original), testExport{[]*sourceFile{original}, true}, waits},
+		"offered successor":                           {original, collectIDs(original), testExport{rows: []*sourceFile{original, successor}}, waits},
+		"delivered successor":                         {original, all, testExport{rows: []*sourceFile{original, successor, firstResend}}, history.Late},
+		"ack that the station has forgotten":          {original, collectIDs(original, successor), testExport{[]*sourceFile{original}, true}, waits},
+		"forgotten resend":                            {firstResend, collectIDs(original, firstResend), testExport{rows: []*sourceFile{original, firstResend}}, history.Delivered},
+		"forgotten resend with a delivered successor": {firstResend, all, testExport{rows: []*sourceFile{original, successor, firstResend}}, history.Late},
 	} {
 		t.Run(name, func(t *testing.T) {
 			x, resend := newMemoryFixture(t), newOldResend(4, test.repeated)
-			for range 2 {
-				x.restartStore(newAnsweredState(4, test.acked, &test.list).install)
+			for round := range 2 {
+				if x.restoreBase(newAnsweredState(4, test.acked), test.export); round == 0 {
+					requireSuccess(t, x.store.deliveries.RecordResendRequest(collectIDs(test.repeated)))
+				}
 				x.sendFiles(resend)
-				x.runMaintenance()
-				x.expectOutcome(resend, test.expected)
+				if x.runMaintenance(); test.expected == waits {
+					x.expectUndecided(resend)
+				} else {
+					x.expectOutcome(resend, test.expected)
+				}
 			}
-			if test.expected == history.Unconfirmed {
-				requireSuccess(t, x.store.AcceptVersions(), x.store.RemoveSettled(func(manifest.FileID) bool { return false }))
+			if test.expected == waits {
+				x.acceptVersions()
 				x.expectTree(map[string]*sourceFile{resend.outputName(): resend})
 			}
 		})
@@ -232,7 +220,8 @@ func TestInquiryIsNoDuplicateWhileAForgottenVersionIsPossible(t *testing.T) {
 			if hasForgottenAck {
 				known = collectIDs(original, newSource(2, "day", 10))
 			}
-			x.restartStore(newAnsweredState(3, known, &custody.VersionList{Epoch: 8, WasRestored: true, SinceRestore: collectIDs(inquiry)}).install)
+			x.restartStore(newAnsweredState(3, known).install)
+			x.sendFiles(newChunkSource(0, testExport{wasRestored: true}.buildChunk()))
 			x.sendFiles(inquiry)
 			switch {
 			case !hasForgottenAck:
@@ -251,27 +240,26 @@ func TestInquiryIsNoDuplicateWhileAForgottenVersionIsPossible(t *testing.T) {
 
 func TestRestoredBaseReplacesOnlyFilesThatMayBeForgottenDeliveries(t *testing.T) {
 	recorded, forgotten, foreign := newSource(1, "a", 10), newSource(2, "a", 20), newSource(9, "a", 30)
-	known := collectIDs(recorded, forgotten)
+	known, ofOtherPath := collectIDs(recorded, forgotten), newSource(2, "b", 20)
 	for name, test := range map[string]struct {
 		path, occupantPath string
 		acked              custody.IDSet
-		list               custody.VersionList
+		export             testExport
 		expected           history.Outcome
 	}{
-		"edited file":                   {"a", "a", collectIDs(recorded), custody.VersionList{Known: collectIDs(recorded)}, history.Conflict},
-		"foreign directory":             {"b", "b/plot", collectIDs(recorded), custody.VersionList{Known: collectIDs(recorded)}, history.Conflict},
-		"another path is forgotten":     {"a", "a", known, custody.VersionList{Known: known, Covered: known}, history.Conflict},
-		"forgotten file of a new path":  {"b", "b", known, custody.VersionList{Known: known, Covered: known}, history.Delivered},
-		"offered file without an ack":   {"b", "b", collectIDs(recorded), custody.VersionList{Known: known, Covered: known}, history.Delivered},
-		"station that has lost a store": {"a", "a", collectIDs(recorded), custody.VersionList{Epoch: 8, WasRestored: true}, history.Delivered},
-		"forgotten version": {
-			"a", "a", known, custody.VersionList{Known: known, Covered: known, Successors: []custody.Successor{{File: recorded.ID, Next: forgotten.ID}}}, history.Delivered,
-		},
+		"edited file":                   {"a", "a", collectIDs(recorded), testExport{}, history.Conflict},
+		"foreign directory":             {"b", "b/plot", collectIDs(recorded), testExport{}, history.Conflict},
+		"another path is forgotten":     {"a", "a", known, testExport{rows: []*sourceFile{ofOtherPath}}, history.Conflict},
+		"a third path is forgotten":     {"c", "c", known, testExport{rows: []*sourceFile{ofOtherPath}}, history.Conflict},
+		"forgotten file of a new path":  {"b", "b", known, testExport{rows: []*sourceFile{ofOtherPath}}, history.Delivered},
+		"offered file without an ack":   {"b", "b", collectIDs(recorded), testExport{rows: []*sourceFile{ofOtherPath}}, history.Delivered},
+		"station that has lost a store": {"a", "a", collectIDs(recorded), testExport{wasRestored: true}, history.Delivered},
+		"forgotten version":             {"a", "a", known, testExport{rows: []*sourceFile{forgotten}}, history.Delivered},
 	} {
 		t.Run(name, func(t *testing.T) {
 			x, candidate := newMemoryFixture(t), newSource(3, test.path, 40)
 			x.sendFiles(recorded)
-			x.restartStore(newAnsweredState(3, test.acked, &test.list).install)
+			x.restoreBase(newAnsweredState(3, test.acked), test.export)
 			x.writeFile("delivered/north/"+test.occupantPath, foreign.content)
 			x.sendFiles(candidate)
 			x.expectOutcome(candidate, test.expected)
@@ -282,8 +270,10 @@ func TestRestoredBaseReplacesOnlyFilesThatMayBeForgottenDeliveries(t *testing.T)
 func TestRestoredBaseDoesNotWriteTheVersionAtThePathAgain(t *testing.T) {
 	x, original := newMemoryFixture(t), newSource(1, "a", 10)
 	x.sendFiles(original)
-	x.restartStore(setTakeover(true))
-	x.sendFiles(newSource(2, "a", 0, copyContentOf(original)))
+	x.restoreBase(newAnsweredState(2, collectIDs(original)), testExport{wasRestored: true})
+	repeat := newSource(2, "a", 0, copyContentOf(original))
+	x.sendFiles(repeat)
+	x.expectOutcome(repeat, history.Delivered)
 	x.expectTree(map[string]*sourceFile{original.outputName(): original})
 }
 
@@ -306,14 +296,12 @@ func TestJournalHasOnlyFileRecordsThatEarlierReleasesCanRead(t *testing.T) {
 	}))
 }
 
-func TestConfirmedVersionDoesNotReplaceAForeignFile(t *testing.T) {
+func TestVersionThatWaitedDoesNotReplaceAForeignFile(t *testing.T) {
 	x, f, foreign := newMemoryFixture(t), newSource(1, "a", 10), newSource(9, "a", 30)
 	x.restartStore(setTakeover(true))
 	x.sendFiles(f)
 	x.writeFile(foreign.outputName(), foreign.content)
-	known := collectIDs(f)
-	x.restartStore(newAnsweredState(2, known, &custody.VersionList{Known: known, Covered: known}).install)
-	x.runMaintenance()
+	x.restoreBase(newAnsweredState(2, custody.IDSet{}), testExport{rows: []*sourceFile{f}})
 	x.expectTree(map[string]*sourceFile{foreign.outputName(): foreign, f.versionName("a"): f})
 }
 
@@ -325,7 +313,7 @@ func TestRestoredBaseReplacesItsOwnOlderDelivery(t *testing.T) {
 		x.writeFile(older.outputName(), older.content) // The backup of the tree is older than that of the history.
 		requireSuccess(t, x.fs.Chtimes("/"+older.outputName(), older.ModTime))
 		known := collectIDs(older, latest)
-		x.restartStore(newAnsweredState(3, known, &custody.VersionList{Known: known}).install)
+		x.restoreBase(newAnsweredState(3, known), testExport{})
 		x.sendFiles(candidate)
 		x.expectOutcome(candidate, history.Delivered)
 	}

@@ -7,6 +7,7 @@ import (
 	"courier/internal/base/store/staging"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/storage/history/export"
 	"courier/internal/storage/vfs"
 )
 
@@ -22,6 +23,9 @@ func (s *Store) PrepareFile(m *manifest.Manifest) piece.CreateFunc {
 	}
 	if err == nil && secret.IsBundle() != m.ID.IsBundle() {
 		err = fmt.Errorf("receive file %s: %w: only a bundle may have the ID of one", m.ID, piece.ErrCorrupt)
+	}
+	if isPlain := secret.Delta == nil && secret.Encoding.IsZero() && m.SizeBytes <= export.MaxBytes; err == nil && (secret.IsExport != m.ID.IsExport() || secret.IsExport && !isPlain) {
+		err = fmt.Errorf("receive file %s: %w: only a plain export of up to %d bytes may have the ID of one", m.ID, piece.ErrCorrupt, export.MaxBytes)
 	}
 	if err == nil {
 		offer.cipher, err = piece.NewCipher(m.Cipher, secret.Key)

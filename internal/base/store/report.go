@@ -24,8 +24,9 @@ type Summary struct {
 	DeliveryErr error
 	// HeldFiles counts the complete files that the [delivery.RestoreState] holds back.
 	HeldFiles int
-	// UnconfirmedFiles counts the delivered files of which the base cannot tell whether they are the newest versions.
-	UnconfirmedFiles int
+	// UnconfirmedFiles counts the files whose delivery or hook waits, because they may not be the newest versions.
+	// UndecidedFiles counts those that do not wait for an import.
+	UnconfirmedFiles, UndecidedFiles int
 	// DamagedGrowingFiles are the paths of the abandoned growing files that failed their checksums.
 	DamagedGrowingFiles []string
 	// NotifyErr is the latest unresolved error of [upload.Hook.Notify], or nil, and UnnotifiedFiles
@@ -52,9 +53,16 @@ func (s *Store) GetSummary() Summary {
 	for _, file := range s.filesByState[stateHeld] {
 		if errors.Is(file.err, errHeld) {
 			summary.HeldFiles += max(len(file.waitingMembers), 1)
+		} else if errors.Is(file.err, errAwaitsImport) {
+			summary.UnconfirmedFiles += max(len(file.waitingMembers), 1)
 		}
 	}
-	summary.UnconfirmedFiles = int(s.deliveries.ListUnconfirmed().Len())
+	for first, last := range s.deliveries.ListUndecided().Ranges() {
+		count := int(last.Sequence-first.Sequence) + 1
+		if summary.UnconfirmedFiles += count; !s.deliveries.AwaitsImport(first) {
+			summary.UndecidedFiles += count
+		}
+	}
 	return summary
 }
 
@@ -95,7 +103,7 @@ func (s *Store) ListPending(filter history.Filter) []PendingFile {
 			pending = append(pending, s.listWaitingMembers(file, filter)...)
 			continue
 		}
-		if !file.state.hasBlocks() || file.isAbandoned() || !filter.Matches(file.getFileID(), file.AcceptedAt, file.secret.Path) {
+		if !file.state.hasBlocks() || file.isAbandoned() || file.secret.IsExport || !filter.Matches(file.getFileID(), file.AcceptedAt, file.secret.Path) {
 			continue
 		}
 		described := PendingFile{history.NewEntry(file.Header, file.secret), id, file.K, file.LossTolerance, file.reported, file.secret.Delta.HasReference(), file.err,

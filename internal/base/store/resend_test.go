@@ -5,6 +5,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
@@ -16,12 +17,13 @@ func newResend(sequence uint32, original *sourceFile, isNewest bool) *sourceFile
 	})
 }
 
-// newUnconfirmedFixture returns a restored base that has asked for a resend of the unconfirmed file.
+// newUnconfirmedFixture returns a restored base that an earlier release has left with an unconfirmed file.
 func newUnconfirmedFixture(t *testing.T) (x *fixture, unconfirmed *sourceFile, state *confirmedRestoreState) {
 	x, unconfirmed = newMemoryFixture(t), newSource(1, "a", 10)
-	state = &confirmedRestoreState{acked: custody.NewIDSet(newSource(2, "a", 20).ID)}
+	state = newAnsweredState(3, collectIDs(unconfirmed, newSource(2, "a", 20)))
+	state.isExportRequired = false
+	x.addUnconfirmed(unconfirmed)
 	x.restartStore(state.install)
-	x.sendFiles(unconfirmed)
 	x.runMaintenance()
 	return x, unconfirmed, state
 }
@@ -38,25 +40,14 @@ func TestKeptCopyThatAnswersTheBasesOwnRequestIsNeitherWrittenNorAConfirmation(t
 
 func TestOperatorGetsAnUnconfirmedVersionAgain(t *testing.T) {
 	for _, isNewest := range []bool{false, true} {
-		x, unconfirmed, state := newUnconfirmedFixture(t)
+		x, unconfirmed, _ := newUnconfirmedFixture(t)
 		requireSuccess(t, x.store.deliveries.RecordResendRequest(custody.NewIDSet(unconfirmed.ID)))
-		x.restartStore(state.install)
-		x.runMaintenance()
 		resend := newResend(3, unconfirmed, isNewest)
-		x.sendFiles(resend)
-		x.runMaintenance()
-		name := map[bool]string{false: resend.versionName("a"), true: resend.outputName()}[isNewest]
-		x.expectTree(map[string]*sourceFile{unconfirmed.versionName("a"): unconfirmed, name: resend})
-	}
-}
-
-func TestConfirmationLeavesAnOperatorsRequestOpen(t *testing.T) {
-	x, unconfirmed, state := newUnconfirmedFixture(t)
-	requireSuccess(t, x.store.deliveries.RecordResendRequest(custody.NewIDSet(unconfirmed.ID)), x.store.AcceptVersions())
-	requireSuccess(t, x.store.RemoveSettled(custody.IDSet{}.Contains))
-	x.expectTree(map[string]*sourceFile{unconfirmed.outputName(): unconfirmed})
-	if !state.IsResendRequested(unconfirmed.ID) {
-		t.Errorf("the request for %s was withdrawn, expected it to be open", unconfirmed.ID)
+		if x.sendFiles(resend); !isNewest {
+			x.expectUndecided(unconfirmed, resend)
+			x.acceptVersions()
+		}
+		x.expectOutcome(resend, history.Delivered)
 	}
 }
 

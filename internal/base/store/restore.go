@@ -6,10 +6,31 @@ import (
 	"maps"
 	"slices"
 
+	"courier/internal/base/store/delivery"
 	"courier/internal/custody"
+	"courier/internal/format/manifest"
 )
 
-var errHeld = errors.New(`another base may have delivered it; waiting for its ack or for "courier confirm"`)
+var (
+	errHeld         = errors.New(`another base may have delivered it; waiting for its ack or for "courier confirm"`)
+	errAwaitsImport = errors.New(`waiting for its station to send this restored base the versions that it has forgotten`)
+)
+
+// checkRestoreHold returns why a restore keeps the version id from being delivered, or nil.
+func (s *Store) checkRestoreHold(id manifest.FileID) error {
+	switch {
+	case !id.IsFile(): // Applying an increment twice is harmless.
+		return nil
+	case s.options.Restore.IsHeld(id):
+		return errHeld
+	case s.deliveries.AwaitsImport(id):
+		return errAwaitsImport
+	case s.deliveries.ListUndecided().Contains(id):
+		return delivery.ErrUndecided
+	default:
+		return nil
+	}
+}
 
 // checkHold returns why a complete file must not be delivered yet, or nil. It is called before the
 // assembly and again before the rename. Whatever ends a hold calls retryFiles(stateHeld). It requires mutex.
@@ -20,8 +41,8 @@ func (s *Store) checkHold(file *stagedFile) error {
 	if s.isBeyondCutOff(file) {
 		return errBeyondCutOff
 	}
-	if id := file.getFileID(); id.IsFile() && s.options.Restore.IsHeld(id) { // applying an increment twice is harmless
-		return errHeld
+	if err := s.checkRestoreHold(file.getFileID()); err != nil {
+		return err
 	}
 	if err := cmp.Or(s.checkMarkerHold(file), s.checkExpansionHold(file)); err != nil {
 		return err

@@ -30,8 +30,8 @@ func TestNewerVersionTakesThePathOnceTheOrderOfItsRunIsKnown(t *testing.T) {
 			x.sendFiles(first)
 			x.sendFiles(second)
 			x.runMaintenance()
+			x.expectTree(map[string]*sourceFile{first.outputName(): first})
 			expected := map[string]*sourceFile{first.outputName(): first, second.versionName("a"): second}
-			x.expectTree(expected)
 			x.restartStore(func(options *Options) {
 				options.CompareRuns = func(_ fleet.NodeID, a, b fleet.Epoch) int { return sign * cmp.Compare(a, b) }
 			})
@@ -52,12 +52,16 @@ func newInterimSource() *sourceFile {
 }
 
 func TestLateFileOfALostStoreAwaitsTheRunOrderOnlyIfItsTimeIsLater(t *testing.T) {
-	for acceptedAt, expected := range map[fleet.Time]history.Outcome{1000: history.Late, 3000: history.Unconfirmed} {
+	for acceptedAt, isAwaited := range map[fleet.Time]bool{1000: false, 3000: true} {
 		x, late := newMemoryFixture(t), newSource(2, "a", 20, func(f *sourceFile) { f.AcceptedAt = acceptedAt })
 		x.restartStore(setAwaitedOrder)
 		x.sendFiles(newInterimSource())
 		x.sendFiles(late)
-		x.expectOutcome(late, expected)
+		if isAwaited {
+			x.expectUndecided(late)
+		} else {
+			x.expectOutcome(late, history.Late)
+		}
 		requireSuccess(t, x.store.AcceptVersions())
 		x.restartStore(setAwaitedOrder)
 		x.runMaintenance()

@@ -233,7 +233,7 @@ func (s *Store) applySettled(isSettled func(manifest.FileID) bool, candidates it
 	s.isSettled = isSettled
 	s.mutex.Unlock()
 	s.deliveries.RequestReview()
-	_ = s.deliveries.ReviewUnconfirmed() // Maintain retries and reports a failure.
+	_ = s.reviewUndecided() // Maintain retries and reports a failure.
 	s.deliveries.LockTree()
 	defer s.deliveries.UnlockTree()
 	defer s.retryFiles(stateHeld)

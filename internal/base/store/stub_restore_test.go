@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"courier/internal/base/store/upload"
-	"courier/internal/custody"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
@@ -91,7 +90,7 @@ func TestRestoredBaseReplacesAnOlderDeliveryThatHasLostItsTime(t *testing.T) {
 		x.sendFiles(latest)
 		x.writeFile(older.outputName(), older.content)
 		known := collectIDs(older, latest)
-		x.restartStore(newAnsweredState(3, known, &custody.VersionList{Known: known}).install)
+		x.restoreBase(newAnsweredState(3, known), testExport{})
 		x.sendFiles(candidate)
 		x.expectOutcome(candidate, history.Delivered)
 	}
@@ -104,7 +103,7 @@ func TestEqualStubOfAForgottenVersionIsReplaced(t *testing.T) {
 		x.closeStore()
 		x.writeFile(recorded.versionName("a"), nil) // The forgotten version has displaced the first stub, and left its own.
 		known := collectIDs(recorded, forgotten)
-		x.restartStore(newAnsweredState(3, known, &custody.VersionList{Known: known}).install)
+		x.restoreBase(newAnsweredState(3, known), testExport{rows: []*sourceFile{forgotten}})
 		x.sendFiles(newest)
 		x.expectOutcome(newest, history.Delivered)
 	})

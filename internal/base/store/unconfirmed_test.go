@@ -4,9 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -14,115 +13,67 @@ import (
 	"courier/internal/base/store/tree"
 	"courier/internal/base/store/upload"
 	"courier/internal/custody"
-	"courier/internal/fleet"
-	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 	"courier/internal/storage/vfs/vfstest"
 )
 
-func (markerRestoreState) ListSettled() custody.IDSet             { return custody.IDSet{} }
-func (markerRestoreState) IsResendRequested(manifest.FileID) bool { return false }
-func (markerRestoreState) GetArchival() custody.Archival          { return custody.Archival{} }
-
-func (markerRestoreState) ChangeResendRequests(_, _ custody.IDSet) {}
-func (markerRestoreState) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswer, bool) {
-	return custody.TakeoverAnswer{}, false
+// deliverUnconfirmed does what release 0.4.0 did with a file that may not have been the newest version.
+func deliverUnconfirmed(store *Store, f *sourceFile) error {
+	entry := history.NewEntry(f.Header, f.Secret)
+	entry.StationName, entry.Outcome = "north", history.Unconfirmed
+	version, link := "/"+f.versionName(filepath.Base(f.Path)), memoryLayout.GetUnconfirmedPath(f.ID)
+	return errors.Join(
+		vfs.MkdirAllSynced(store.fs, filepath.Dir(version), 0o755), vfs.MkdirAllSynced(store.fs, filepath.Dir(link), 0o700),
+		vfs.WriteFileAtomic(store.fs, version, f.content, 0o644), store.fs.Chtimes(version, f.ModTime), store.fs.Link(version, link),
+		vfs.WriteFileAtomic(store.fs, link+".entry", nil, 0o600), store.history.Append(entry), store.history.Sync())
 }
 
-// confirmedRestoreState is that of a restored and confirmed base.
-type confirmedRestoreState struct {
-	markerRestoreState
-	isAnswerAwaited bool
-	answer          custody.TakeoverAnswer
-	acked           custody.IDSet
-	requested       atomic.Pointer[custody.IDSet]
+func (x *fixture) addUnconfirmed(files ...*sourceFile) {
+	x.t.Helper()
+	for _, f := range files {
+		requireSuccess(x.t, deliverUnconfirmed(x.store, f))
+	}
 }
 
-func (r *confirmedRestoreState) install(options *Options) {
-	r.markerRestoreState = options.Restore.(markerRestoreState)
-	options.Restore = r
-	r.requested.Store(&custody.IDSet{})
-}
-
-func (*confirmedRestoreState) WasRestored() bool              { return true }
-func (r *confirmedRestoreState) ListDelivered() custody.IDSet { return r.acked }
-func (r *confirmedRestoreState) ListSettled() custody.IDSet {
-	return r.acked.Union(*r.requested.Load())
-}
-func (r *confirmedRestoreState) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswer, bool) {
-	return r.answer, r.isAnswerAwaited || r.answer.HasClearance
-}
-
-func (r *confirmedRestoreState) ChangeResendRequests(added, withdrawn custody.IDSet) {
-	r.requested.Store(new(r.requested.Load().Union(added).Subtract(withdrawn)))
-}
-
-func (r *confirmedRestoreState) IsResendRequested(id manifest.FileID) bool {
-	return r.requested.Load().Contains(id)
-}
-
-func setTakeover(isAnswerAwaited bool) func(*Options) {
-	return (&confirmedRestoreState{isAnswerAwaited: isAnswerAwaited}).install
-}
-
-func TestMovingHookGetsAnUnconfirmedVersionAgainWhenItIsCurrent(t *testing.T) {
-	for _, linkErr := range []error{nil, syscall.EPERM} {
+func TestUnconfirmedVersionsOfAnEarlierReleaseAreUploadedAfterTheImport(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture, *sourceFile){
+		"the hook has kept them": func(*fixture, *sourceFile) {},
+		"the hook has moved them": func(x *fixture, f *sourceFile) {
+			requireSuccess(t, x.fs.Remove("/"+f.versionName("a")))
+		},
+		"a restore has lost their links": func(x *fixture, f *sourceFile) {
+			requireSuccess(t, x.fs.Remove(memoryLayout.GetUnconfirmedPath(f.ID)))
+		},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			x := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, _ string) error { return map[vfs.Op]error{vfs.OpLink: linkErr}[op] }), "/")
-			older, newer := newSource(1, "a", 10), newSource(2, "a", 20)
+			x, older, newer := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
+			x.failHook()
+			x.addUnconfirmed(older, newer)
+			prepare(x, older)
+			prepare(x, newer)
 			var uploads []string
-			moveFile := setHook(func(n upload.Notification) error {
-				content, err := vfs.ReadFile(x.fs, n.Destination)
-				uploads = append(uploads, fmt.Sprint(n.ListVariables()["COURIER_PATH"], " ", n.IsCurrent, " ", len(content)))
-				return errors.Join(err, x.fs.Remove(n.Destination))
-			})
-			for _, isAnswerAwaited := range []bool{true, true, false, false} {
-				x.restartStore(setTakeover(isAnswerAwaited), moveFile)
-				x.sendFiles(older)
-				x.sendFiles(newer)
-				synctest.Wait()
-				x.runMaintenance()
-				synctest.Wait()
-				x.expectAcks(older, newer)
-			}
-			if expected := []string{older.ID.String() + "-a false 10", newer.ID.String() + "-a false 20", "a true 20"}; !slices.Equal(uploads, expected) {
-				t.Errorf("link error %v: uploads are %q, expected %q", linkErr, uploads, expected)
+			x.restartStore(setTakeover(true), x.recordUploads(&uploads))
+			x.runMaintenance()
+			synctest.Wait()
+			x.expectUndecided(older, newer)
+			x.sendFiles(newChunkSource(0, testExport{}.buildChunk()))
+			if synctest.Wait(); !slices.Equal(uploads, []string{older.ID.String() + "-a 10", "a 20"}) || !x.isDurablyArchived(newer) {
+				t.Errorf("%s: the uploads are %q, expected the older version and then the newer as current", name, uploads)
 			}
 			if links := requireValue(readTree(x.fs, memoryLayout.GetUnconfirmedDirectory())); len(links) > 0 {
-				t.Errorf("%d links remain, expected none", len(links))
+				t.Errorf("%s: %d links remain, expected none", name, len(links))
 			}
 			x.expectTree(nil)
 		})
 	}
 }
 
-func TestHookThatWasPendingInABackupIsNotCurrentUntilConfirmed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		x, f := newMemoryFixture(t), newSource(1, "a", 10)
-		x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
-		x.sendFiles(f)
-		var paths []string
-		for _, isAnswerAwaited := range []bool{true, true, false, false} {
-			x.restartStore(setTakeover(isAnswerAwaited), setHook(func(n upload.Notification) error {
-				paths = append(paths, n.ListVariables()["COURIER_PATH"])
-				return nil
-			}))
-			synctest.Wait()
-		}
-		if expected := []string{f.ID.String() + "-a", "a"}; !slices.Equal(paths, expected) {
-			t.Errorf("the hook ran for %q, expected %q", paths, expected)
-		}
-	})
-}
-
 func TestResendThatArrivesAfterTheConfirmationIsWrittenOnlyForAnOperator(t *testing.T) {
 	for _, isRequested := range []bool{false, true} {
 		x, older, newer := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
-		x.restartStore(setTakeover(true))
-		x.sendFiles(older)
-		x.sendFiles(newer)
-		state := &confirmedRestoreState{}
-		x.restartStore(state.install)
+		x.addUnconfirmed(older, newer)
+		x.restartStore(setTakeover(false))
 		x.runMaintenance()
 		resend := newSource(3, "a", 10, copyContentOf(older), func(f *sourceFile) { f.Again, f.ResendOf = true, older.ID })
 		expected := map[string]*sourceFile{newer.outputName(): newer, older.versionName("a"): older}
@@ -135,76 +86,22 @@ func TestResendThatArrivesAfterTheConfirmationIsWrittenOnlyForAnOperator(t *test
 	}
 }
 
-func TestRestoredStationConfirmsAPendingHookByAResend(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		x, f := newMemoryFixture(t), newSource(1, "a", 10)
-		x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
-		x.sendFiles(f)
-		var paths []string
-		state := &confirmedRestoreState{
-			acked:  custody.NewIDSet(f.ID),
-			answer: custody.TakeoverAnswer{HasClearance: true, FirstNewIDs: []manifest.FileID{newResend(2, f, true).ID}, VersionLists: []*custody.VersionList{{WasRestored: true}}},
-		}
-		x.restartStore(state.install, setHook(func(n upload.Notification) error {
-			paths = append(paths, n.ListVariables()["COURIER_PATH"])
-			return nil
-		}))
-		synctest.Wait()
-		x.runMaintenance()
-		if !state.IsResendRequested(f.ID) {
-			t.Fatalf("requested resends are %v, expected file %s", state.requested.Load(), f.ID)
-		}
-		x.sendFiles(newResend(2, f, true))
-		requireSuccess(t, x.store.RemoveSettled(func(manifest.FileID) bool { return false }))
-		synctest.Wait()
-		x.expectTree(map[string]*sourceFile{f.outputName(): f})
-		if expected := []string{f.ID.String() + "-a", "a"}; !slices.Equal(paths, expected) || state.IsResendRequested(f.ID) {
-			t.Errorf("the hook ran for %q and the requests are %v, expected %q and none", paths, state.requested.Load(), expected)
-		}
-	})
-}
-
-func TestStationWithoutAVersionListConfirmsByAResend(t *testing.T) {
-	x, inFlight, unrecorded := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "b", 10)
-	state := &confirmedRestoreState{acked: custody.NewIDSet(unrecorded.ID)}
-	x.restartStore(state.install)
-	later := newSource(3, "c", 10)
-	x.sendFiles(inFlight, later)
+func TestUnconfirmedVersionIsOrderedByItsNewestDuplicate(t *testing.T) {
+	x, original, between := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
+	x.addUnconfirmed(original, between)
+	revert := newSource(3, "a", 0, copyContentOf(original))
+	duplicate := history.NewEntry(revert.Header, revert.Secret)
+	duplicate.StationName, duplicate.Outcome = "north", history.Duplicate
+	requireSuccess(t, x.store.history.Append(duplicate), x.store.history.Sync())
+	x.restartStore(setTakeover(false))
 	x.runMaintenance()
-	x.expectTree(map[string]*sourceFile{inFlight.versionName("a"): inFlight, later.outputName(): later})
-	if requested := *state.requested.Load(); !requested.Equal(custody.NewIDSet(inFlight.ID)) {
-		t.Errorf("requested resends are %v, expected file %s", requested, inFlight.ID)
-	}
-
-	resend := newSource(4, "a", 0, copyContentOf(inFlight), func(f *sourceFile) { f.Again, f.ResendOf = true, inFlight.ID })
-	x.sendFiles(resend)
-	requireSuccess(t, x.store.RemoveSettled(func(manifest.FileID) bool { return false }))
-	x.expectTree(map[string]*sourceFile{inFlight.outputName(): inFlight, later.outputName(): later})
-	if requested := *state.requested.Load(); !requested.IsEmpty() || x.store.GetSummary().UnconfirmedFiles > 0 {
-		t.Errorf("requested resends are %v and the summary is %+v, expected nothing unconfirmed", requested, x.store.GetSummary())
-	}
-}
-
-func TestUnconfirmedVersionIsWrittenOnceAndOrderedByItsNewestID(t *testing.T) {
-	original := newSource(1, "a", 10)
-	versions := []*sourceFile{original, newSource(2, "a", 20), newSource(3, "a", 0, copyContentOf(original))}
-	for _, order := range ordersOfThree {
-		x := newMemoryFixture(t)
-		x.restartStore(setTakeover(true))
-		for _, i := range order {
-			x.sendFiles(versions[i])
-		}
-		x.restartStore(setTakeover(false))
-		x.runMaintenance()
-		x.expectTree(map[string]*sourceFile{original.outputName(): original, versions[1].versionName("a"): versions[1]})
-		requireSuccess(t, verifyDeliveries(t, x.store))
-	}
+	x.expectTree(map[string]*sourceFile{original.outputName(): original, between.versionName("a"): between})
+	requireSuccess(t, verifyDeliveries(t, x.store))
 }
 
 func TestVersionThatWasDamagedWhileUnconfirmedDoesNotTakeThePath(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 10)
-	x.restartStore(setTakeover(true))
-	x.sendFiles(f)
+	x.addUnconfirmed(f)
 	x.flipBit("/"+f.versionName("a"), 0)
 	requireSuccess(t, x.fs.Chtimes("/"+f.versionName("a"), f.ModTime))
 	x.restartStore(setTakeover(false))
@@ -214,36 +111,90 @@ func TestVersionThatWasDamagedWhileUnconfirmedDoesNotTakeThePath(t *testing.T) {
 	}
 }
 
-func TestUnrecordedVersionWithTheHashOfTheLatestIsReplaced(t *testing.T) {
-	x, recorded, newest := newMemoryFixture(t), newSource(1, "a", 10), newSource(3, "a", 30)
-	x.sendFiles(recorded)
-	x.writeFile(recorded.versionName("a"), recorded.content)
-	requireSuccess(t, x.fs.Chtimes("/"+recorded.versionName("a"), recorded.ModTime), x.fs.Chtimes("/"+recorded.outputName(), newest.ModTime))
-	x.restartStore(setTakeover(false))
-	x.sendFiles(newest)
-	x.expectTree(map[string]*sourceFile{recorded.versionName("a"): recorded, newest.versionName("a.replaced"): recorded, newest.outputName(): newest})
+func TestUnconfirmedVersionThatAHookHasTruncatedComesFromItsUploadCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, f := newMemoryFixture(t), newSource(1, "a", 10)
+		x.failHook()
+		x.addUnconfirmed(f)
+		requireSuccess(t, x.store.notifier.SaveUploadCopy(requireValue(x.store.history.GetEntry(f.ID)), bytes.NewReader(f.content)))
+		x.flipBit("/"+f.versionName("a"), 0)
+		var uploads []string
+		x.restartStore(setTakeover(false), x.recordUploads(&uploads))
+		x.runMaintenance()
+		if synctest.Wait(); !slices.Equal(uploads, []string{"a 10"}) || !x.isDurablyArchived(f) {
+			t.Errorf("the uploads are %q, expected one as current and an archived file", uploads)
+		}
+	})
+}
+
+func TestUnconfirmedVersionLeavesAForeignFileAtItsPath(t *testing.T) {
+	x, f, foreign := newMemoryFixture(t), newSource(1, "a", 10), newSource(9, "a", 30)
+	x.addUnconfirmed(f)
+	x.writeFile(foreign.outputName(), foreign.content)
+	x.restoreBase(newAnsweredState(2, collectIDs(f)), testExport{})
+	x.expectTree(map[string]*sourceFile{foreign.outputName(): foreign, f.versionName("a"): f})
+	if count := x.store.GetSummary().ConflictFiles; count != 1 {
+		t.Errorf("ConflictFiles = %d, expected 1", count)
+	}
+}
+
+func TestConfirmationEndsOnlyTheRequestOfTheBaseItself(t *testing.T) {
+	for _, isOperatorRequest := range []bool{false, true} {
+		x, f, state := newMemoryFixture(t), newSource(1, "a", 10), &confirmedRestoreState{}
+		x.addUnconfirmed(f)
+		if isOperatorRequest {
+			requireSuccess(t, x.store.deliveries.RecordResendRequest(collectIDs(f)))
+		}
+		x.restartStore(state.install)
+		state.ChangeResendRequests(collectIDs(f), custody.IDSet{})
+		x.runMaintenance()
+		x.expectTree(map[string]*sourceFile{f.outputName(): f})
+		if state.IsResendRequested(f.ID) != isOperatorRequest {
+			t.Errorf("the request is open: %t, expected %t", state.IsResendRequested(f.ID), isOperatorRequest)
+		}
+	}
+}
+
+func TestUnconfirmedVersionWaitsForTheHookThatOccupiesItsPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, older, newer, release := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20), make(chan struct{})
+		x.failHook()
+		x.sendFiles(older)
+		x.addUnconfirmed(newer)
+		x.restartStore(setHook(func(n upload.Notification) error {
+			if n.ID != older.ID {
+				return nil
+			}
+			err := x.buildStubWriter("stub")(n.Destination)
+			<-release
+			return errors.Join(err, x.fs.Remove(n.Destination))
+		}))
+		synctest.Wait()
+		x.runMaintenance()
+		close(release)
+		synctest.Wait()
+		x.runMaintenance()
+		x.expectOutcome(newer, history.Delivered)
+	})
 }
 
 func TestFaultsDuringConfirmationGiveThePathExactlyOnce(t *testing.T) {
 	t.Parallel()
 	setK1 := func(f *sourceFile) { f.K = 1 }
 	older, newer := newSource(1, "d/a", 10, setK1), newSource(2, "d/a", 20, setK1)
-	runStore := func(fileSystem vfs.FS, isAnswerAwaited bool, files ...*sourceFile) error {
-		store, _, err := openStore(fileSystem, memoryLayout, setTakeover(isAnswerAwaited))
+	runStore := func(fileSystem vfs.FS, use func(*Store) error) error {
+		store, _, err := openStore(fileSystem, memoryLayout, setTakeover(false))
 		if err != nil {
 			return err
 		}
-		for _, f := range files {
-			err = errors.Join(err, writePieces(store, f, 0), commitAll(store))
-		}
-		return errors.Join(err, store.deliveries.ReviewUnconfirmed(), store.deliveries.ReviewUnconfirmed(), store.Close())
+		return errors.Join(use(store), store.Close())
 	}
 	for _, hasUplink := range []bool{false, true} {
 		confirmFile := func(fileSystem vfs.FS) error {
 			if hasUplink {
 				fileSystem = addUplink(fileSystem)
 			}
-			return runStore(fileSystem, false)
+			return runStore(fileSystem, func(store *Store) error { return errors.Join(store.reviewUndecided(), store.reviewUndecided()) })
 		}
 		checkFiles := func(fileSystem vfs.FS) error {
 			published, err := readTree(fileSystem, memoryLayout.OutputDirectory, uplinkDirectory)
@@ -261,7 +212,9 @@ func TestFaultsDuringConfirmationGiveThePathExactlyOnce(t *testing.T) {
 			return vfstest.Trial{
 				Prepare: func(fileSystem vfs.FS) error {
 					return errors.Join(Initialize(fileSystem, memoryLayout, true), vfs.MkdirAllSynced(fileSystem, uplinkDirectory, 0o755),
-						runStore(fileSystem, false, older), runStore(fileSystem, true, newer))
+						runStore(fileSystem, func(store *Store) error {
+							return errors.Join(writePieces(store, older, 0), commitAll(store), deliverUnconfirmed(store, newer))
+						}))
 				},
 				Run:   confirmFile,
 				Check: func(fileSystem vfs.FS) error { return errors.Join(confirmFile(fileSystem), checkFiles(fileSystem)) },

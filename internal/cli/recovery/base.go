@@ -24,7 +24,8 @@ func (r *recovery) recoverBase(ctx context.Context) error {
 		return err
 	}
 	r.printFiles("found", "the base holds back, or will on arrival, %s", held)
-	if (r.hasWarning("history_lost") || len(held) > 0) && r.proposeStep(StepResume, "deliver the files that an earlier base may have delivered. "+
+	isResuming := r.hasWarning("history_lost") || len(held) > 0
+	if isResuming && r.proposeStep(StepResume, "deliver the files that an earlier base may have delivered. "+
 		"New files need only a round trip, not this step. %s", resumeRisk) {
 		if err := r.confirmBase(ctx, api.Confirmation{}, "resumed delivery"); err != nil {
 			return err
@@ -39,15 +40,16 @@ func (r *recovery) recoverBase(ctx context.Context) error {
 	if r.hasWarning("not_archived") {
 		r.deferWork(`set delivery_hook in %s again and restart the node; ["true"] ends the archiving`, config.FileName)
 	}
-	// The remaining steps imply StepResume, and end the reports that a resend relies on.
-	if r.isUnfinished {
-		return nil
-	}
-	if r.hasWarning("version_unconfirmed") && r.proposeStep(StepAcceptVersions, "give the unconfirmed files their paths, even over a newer version, "+
-		"and hold no file back. It is needed only if their station will never answer. %s", resumeRisk) {
+	// The remaining steps imply StepResume, and end the reports that a resend relies on. But a resend can itself be undecided.
+	mayAccept := !r.isUnfinished || !isResuming && r.status.UndecidedFiles > 0
+	if mayAccept && r.hasWarning("version_unconfirmed") && r.proposeStep(StepAcceptVersions, "give the waiting files their paths, even over a newer version, "+
+		"and hold no file back. It is needed only if their station has lost its store, runs release 0.4.0 or will never answer. %s", resumeRisk) {
 		if err := r.confirmBase(ctx, api.Confirmation{AcceptsVersions: true}, "accepted the unconfirmed versions"); err != nil {
 			return err
 		}
+	}
+	if r.isUnfinished {
+		return nil
 	}
 	if r.hasWarning("history_incomplete") && r.proposeStep(StepAcceptHistory,
 		"stop reporting the deliveries that the history lacks, and hold no file back. %s", resumeRisk) {

@@ -13,6 +13,10 @@ const (
 	// FirstPartSequence starts the IDs of parts. A part is an increment or a replacement. It travels like
 	// a file, but its ID names no version.
 	FirstPartSequence = 1 << 30
+	// FirstExportSequence starts the IDs of the payloads with rows for a restored base, and FirstReceiptSequence the IDs that
+	// it acks for complete exports.
+	FirstExportSequence  = FirstPartSequence + 1<<26
+	FirstReceiptSequence = FirstExportSequence + 1<<25
 	// FirstImprovementSequence starts the IDs of the replacements that only compress a version better. Relays count them as files.
 	FirstImprovementSequence = FirstPartSequence + 1<<27
 	// FirstBundleSequence starts the IDs of bundles. A bundle carries versions, and its own ID names none.
@@ -45,6 +49,11 @@ func ParseUnusable(mark FileID) (id FileID, isMark bool) {
 
 // IsFile reports whether id names a version of a path, as opposed to a part, a bundle or a basis.
 func (id FileID) IsFile() bool { return id.Sequence < FirstPartSequence }
+
+// IsExport reports whether id names a payload with rows for a restored base.
+func (id FileID) IsExport() bool {
+	return FirstExportSequence <= id.Sequence && id.Sequence < FirstReceiptSequence
+}
 
 // IsImprovement reports whether id names a part that carries a version with better compression.
 func (id FileID) IsImprovement() bool {

@@ -42,6 +42,8 @@ type Secret struct {
 	MemberTableBytes int64
 	// DataSet is empty unless the file is the marker of a data set. Package dataset decodes it.
 	DataSet string
+	// IsExport reports a payload with rows for a restored base, which package export describes.
+	IsExport bool
 }
 
 // IsBundle reports whether the payload is a bundle, which package bundle describes.
@@ -152,6 +154,11 @@ var secretExtensions = []secretExtension{
 		isPresent: func(s *Secret) bool { return s.Encoding.HasLightModel },
 		appendTo:  func(b []byte, _ *Secret) []byte { return b },
 		readFrom:  func(_ *wire.Decoder, s *Secret) { s.Encoding.HasLightModel = true },
+	},
+	{
+		isPresent: func(s *Secret) bool { return s.IsExport },
+		appendTo:  func(b []byte, _ *Secret) []byte { return b },
+		readFrom:  func(_ *wire.Decoder, s *Secret) { s.IsExport = true },
 	},
 }
 

@@ -24,6 +24,7 @@ var extendedSecret = Secret{
 	Encoding:     Encoding{ContentBytes: 1 << 56, TableBytes: math.MaxInt32, Checksum: 7, RecodedChunkCount: 1 << 36, HasLightModel: true},
 	IsUnfinished: true,
 	HasSuccessor: true,
+	IsExport:     true,
 	Delta:        &Delta{Kind: DeltaVersion, IsChained: true, Basis: FileID{Sequence: math.MaxUint32}, KnownBytes: 1 << 56, PartBytes: 1 << 56, Patches: encodeLongestPatches()},
 
 	MemberTableBytes: 1 << 56,

@@ -44,7 +44,7 @@ type State struct {
 	// DismissedCount is the number of deliveries whose absence from the history the operator has accepted.
 	DismissedCount int64
 	// NeedsAnswers is set from a takeover until the operator waives the stations' answers. While it is set,
-	// a file takes its path only after its station has answered.
+	// a file waits for its station's rows.
 	NeedsAnswers bool
 }
 

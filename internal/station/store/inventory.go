@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -173,7 +174,7 @@ func (s *Station) removeSource(src *source) {
 func (s *Station) getSource(id manifest.FileID) (*source, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if src := s.sources.Get(id); src != nil && src.loss == nil {
+	if src := cmp.Or(s.sources.Get(id), s.exports.chunks[id]); src != nil && src.loss == nil {
 		return src, nil
 	}
 	return nil, fmt.Errorf("source of file %s: %w", id, piece.ErrNotFound)
@@ -187,6 +188,8 @@ func (s *Station) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 	src, err := s.getSource(id)
 	if err != nil {
 		return nil, err
+	} else if id.IsExport() {
+		return src.cachedManifest, nil
 	}
 	if !s.markOffered(id) {
 		return nil, fmt.Errorf("file %s has a better payload: %w", id, piece.ErrNotFound)
@@ -380,7 +383,9 @@ func (s *Station) handleReadError(src *source, err error) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.sources.Get(src.ID) == src && src.loss == nil {
+	if src.ID.IsExport() {
+		src.loss = &loss{reason: err.Error()}
+	} else if s.sources.Get(src.ID) == src && src.loss == nil {
 		src.loss = &loss{reason: err.Error(), isPermanent: isDamaged}
 		s.indexLoss(src)
 		if isDamaged {

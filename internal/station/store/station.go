@@ -174,6 +174,7 @@ type Station struct {
 	waiters             waiterTable
 	deltas              deltaTable
 	copies              copyTable
+	exports             exportTable
 	legacyBasisPaths    map[manifest.FileID]string
 }
 

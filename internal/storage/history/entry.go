@@ -27,7 +27,7 @@ const (
 	Late
 	// Conflict: the file went to the versions directory, because its path could not be created.
 	Conflict
-	// Unconfirmed: the file went to the versions directory, because a restored base could not tell whether
+	// Unconfirmed: the file went to the versions directory, because release 0.3.0 or 0.4.0 could not tell whether
 	// its version was the newest. An entry with IsRevision replaces this one.
 	Unconfirmed
 	// revised is no entry's outcome. A summary counts revisions under it, so that every file counts once.
@@ -64,6 +64,8 @@ type Entry struct {
 	IsUnfinished bool
 	// IsRevision reports that the entry replaces an [Unconfirmed] one of the same ID.
 	IsRevision bool
+	// IsImported reports that an earlier base has delivered the file, and that the entry is from its station's row.
+	IsImported bool
 	// DataSet is [manifest.Secret.DataSet].
 	DataSet string
 
@@ -183,7 +185,7 @@ func DecodeEntry(record []byte) (Entry, error) {
 		StationName: d.ReadString(),
 		Origin:      d.ReadString(),
 	}
-	entry.decodePosition()
+	entry.decodeOrigin()
 	if d.Len() > 0 {
 		entry.readOptionalFields(d)
 	}
@@ -193,19 +195,27 @@ func DecodeEntry(record []byte) (Entry, error) {
 	return entry, nil
 }
 
-// positionPrefix starts an origin field that has [Entry.Position]. No source path has this byte. Earlier releases
-// ignore the field at the base, whereas a new flag would make them reject the entry.
-const positionPrefix = "\x00"
+// importedPrefix and positionPrefix start an origin field that has [Entry.IsImported] and [Entry.Position], in that order. No source
+// path has these bytes. Earlier releases ignore the field at the base, whereas a new flag would make them reject the entry.
+const (
+	importedPrefix = "\x01"
+	positionPrefix = "\x00"
+)
 
 func (e *Entry) encodeOrigin() string {
-	if !e.HasPosition() {
-		return e.Origin
+	origin := e.Origin
+	if e.HasPosition() {
+		origin = string(manifest.AppendFileID([]byte(positionPrefix), e.Position))
 	}
-	return string(manifest.AppendFileID([]byte(positionPrefix), e.Position))
+	if e.IsImported {
+		return importedPrefix + origin
+	}
+	return origin
 }
 
-// decodePosition reverses encodeOrigin.
-func (e *Entry) decodePosition() {
+// decodeOrigin reverses encodeOrigin.
+func (e *Entry) decodeOrigin() {
+	e.Origin, e.IsImported = strings.CutPrefix(e.Origin, importedPrefix)
 	if encoded, hasPosition := strings.CutPrefix(e.Origin, positionPrefix); hasPosition {
 		d := wire.NewDecoder([]byte(encoded))
 		if position := manifest.ReadFileID(d); d.Finish() == nil && position != (manifest.FileID{}) {

@@ -137,6 +137,11 @@ func (h *History) ListCopies(key ContentKey) ([]*Entry, error) {
 	return h.findEntries(key.getKey(), func(entry *Entry) bool { return entry.ContentKey() == key && entry.Outcome != Expired })
 }
 
+// ListVersions returns every entry of a path, in the order of the log.
+func (h *History) ListVersions(path PathKey) ([]*Entry, error) {
+	return h.findEntries(key{kind: byPathOnly, PathKey: path}, func(entry *Entry) bool { return entry.PathKey() == path })
+}
+
 // SelectUrgent returns those of ids whose entries have [manifest.PriorityUrgent].
 func (h *History) SelectUrgent(ids custody.IDSet) (custody.IDSet, error) {
 	if ids.IsEmpty() {

@@ -27,6 +27,7 @@ const (
 	byPath         // selects only the latest version
 	byContent
 	byClaim
+	byPathOnly // selects every entry of a path
 )
 
 func getIDKey(id manifest.FileID) key {

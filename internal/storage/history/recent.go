@@ -76,6 +76,15 @@ func (r *recentEntries) appendOffsets(offsets []int64, k key) []int64 {
 			offsets = append(offsets, path.firstOffset)
 		}
 		offsets = append(offsets, r.contents[k]...)
+	case byPathOnly:
+		if path, exists := r.byPath[k.PathKey]; exists {
+			offsets = append(offsets, path.firstOffset)
+			for content, others := range r.contents {
+				if content.PathKey == k.PathKey {
+					offsets = append(offsets, others...)
+				}
+			}
+		}
 	case byClaim:
 		for _, c := range r.claims[k.PathKey] {
 			offsets = append(offsets, c.offset)

@@ -147,6 +147,9 @@ func (t *table) appendOffsets(offsets []int64, k key) ([]int64, error) {
 		case byContent:
 			rows = tx.Query(`SELECT first_position FROM paths WHERE station = ?1 AND path = ?2 AND first_content = ?3
 				UNION ALL SELECT position FROM paths JOIN contents USING (first_position) WHERE station = ?1 AND path = ?2 AND content = ?3`, k.Station, k.Path, k.number)
+		case byPathOnly:
+			rows = tx.Query(`SELECT first_position FROM paths WHERE station = ?1 AND path = ?2
+				UNION ALL SELECT position FROM paths JOIN contents USING (first_position) WHERE station = ?1 AND path = ?2`, k.Station, k.Path)
 		case byClaim:
 			rows = tx.Query("SELECT position FROM claims WHERE station = ? AND name = ?", k.Station, k.Path)
 		}

@@ -2,12 +2,9 @@
 """A version that is confirmed during the run of a link hook for its predecessor never gets its path (C23, K22, K23).
 
 Steps: the station gets an interim store, which delivers version 2. The hook leaves a symbolic link, and is still running. The station returns
-to its first store, whose version 3 is delivered as unconfirmed. The station's order of its runs arrives, and the hook then succeeds.
+to its first store, whose version 3 is unconfirmed. The station's order of its runs arrives, and the hook then succeeds.
 CONTROL=1 ends the run before the order arrives.
 Expected: version 3 waits for the run, takes the path and is uploaded as current.
-Got: it is recorded as a path conflict and archived. The remote's current file stays version 2.
-Cause: the link is recorded only after its run, so planDelivery returns KeepAsConflict. The deliverer defers that decision for a pinned
-path, but reviseEntry checks isPinned only for TakePath, in prepareRevision.
 """
 
 import shutil
@@ -16,9 +13,13 @@ from fleet_harness import WORK, Node, check_setup, finish, wait_until
 from history_harness import HOOK_SCRIPT, IS_CONTROL, UPLINK, create_hook_config, get_file, list_uploads, send_file, stop_node
 
 
+def has_arrived(file_id: str) -> bool:
+    return get_file(base, file_id).get("state") == "delivered" or "version_unconfirmed" in base.list_warnings()
+
+
 def deliver_version(relay: Node, content: bytes) -> str:
     file_id = send_file(station, "table.dat", content)
-    check_setup(wait_until(lambda: relay.visit_nodes(station, base) and get_file(base, file_id).get("state") == "delivered"), "no delivery")
+    check_setup(wait_until(lambda: relay.visit_nodes(station, base) and has_arrived(file_id)), "no delivery")
     return file_id
 
 
@@ -45,7 +46,6 @@ station.start()
 newest_id = deliver_version(drone, b"version 3")
 if IS_CONTROL:
     (UPLINK / "pause").unlink()
-    check_setup(wait_until(lambda: len(list_uploads()) == 3), "version 3 was not uploaded")
 truck.visit_nodes(station, base, station, base)
 wait_until(lambda: "version_unconfirmed" not in base.list_warnings(), 5)
 (UPLINK / "pause").unlink(missing_ok=True)

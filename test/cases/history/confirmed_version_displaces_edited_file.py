@@ -2,12 +2,9 @@
 """A base that was never restored moves a user's edited file away when a station's order of runs confirms a version (C25).
 
 Steps: the station gets an interim store, which delivers version 2. A user edits that file at the base. The station returns to its
-first store, whose version 3 is delivered as unconfirmed. The station's order of its runs then arrives.
+first store, whose version 3 is unconfirmed. The station's order of its runs then arrives.
 CONTROL=1 lets the order arrive with version 3.
 Expected: the edited file stays, and version 3 goes to versions/ with the warning path_conflict.
-Got: version 3 takes the path, and the edited file is moved to versions/ as ID-NAME.replaced. No node warns.
-Cause: readHistoryForReview sets IsRequested only to rule out a duplicate, but mayReplaceOccupant takes that for an operator's request
-to replace a damaged file. AwaitsRunOrder now leads a base that was never restored into this review.
 """
 
 import shutil
@@ -18,9 +15,13 @@ from history_harness import IS_CONTROL, get_file, send_file, stop_node
 EDITED_CONTENT = b"version 2 with notes"
 
 
+def has_arrived(file_id: str) -> bool:
+    return get_file(base, file_id).get("state") == "delivered" or "version_unconfirmed" in base.list_warnings()
+
+
 def deliver_version(relay: Node, content: bytes) -> str:
     file_id = send_file(station, "table.dat", content)
-    check_setup(wait_until(lambda: relay.visit_nodes(station, base) and get_file(base, file_id).get("state") == "delivered"), "no delivery")
+    check_setup(wait_until(lambda: relay.visit_nodes(station, base) and has_arrived(file_id)), "no delivery")
     return file_id
 
 

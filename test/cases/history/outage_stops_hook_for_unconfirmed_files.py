@@ -1,14 +1,11 @@
 #!/usr/bin/env python3
-"""After one failed upload of 64 MiB, a restored base never runs its hook again for any unconfirmed file (K21, K20, K23).
+"""After one failed upload of 64 MiB, a restored base never ran its hook again for any file of a lost station (K21, K20, K23).
 
 K21: a failed hook is retried within a minute, and blocks no other file.
 Steps: the hook replaces each uploaded file by a symbolic link. While a file of 64 MiB and a small one are on the relay, restore the
-base, and approve `resume` because the station is out of reach. Both are delivered as unconfirmed during an uplink outage, which ends
-after the first failed run for the large file. CONTROL=1 has no outage.
-Expected: both files are uploaded as not current.
-Got: the hook is not started again, although the uplink works and the disk has room. If the station is lost, the base has the only copy.
-Cause: prepareUploadCopy makes no copy once failedBytes has reached maxFailedBytes (also after 64 failed runs of any size). uploadFile then
-returns errNoUploadCopy without a run. That counts as another failure, and only a successful run resets failedBytes.
+base, and approve `resume` and `accept-versions` because the station is out of reach. Both are delivered during an uplink outage, which
+ends after the first failed run for the large file. CONTROL=1 has no outage.
+Expected: both files are uploaded.
 """
 
 import os
@@ -43,6 +40,7 @@ relay.visit_nodes(base)
 base.run_client("recover", "--approve", "resume", check=False)
 relay.visit_nodes(base)
 check_setup(wait_until(lambda: "version_unconfirmed" in base.list_warnings()), "no file is unconfirmed")
+base.run_client("confirm", "--accept-versions")
 if not IS_CONTROL:
     check_setup(wait_until(lambda: has_failed_run(large_id)), "the hook did not fail")
     OUTAGE_MARKER.unlink()

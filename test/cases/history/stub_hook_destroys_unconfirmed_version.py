@@ -1,15 +1,10 @@
 #!/usr/bin/env python3
-"""After a restore, a hook that truncates its file to a stub keeps the newest version from ever being current (C23, K23, K28, O10).
+"""After a restore, a hook that truncates its file to a stub kept the newest version from ever being current (C23, K23, K28, O10).
 
-base.md lets a hook leave a stub, and promises a second run "as current once the file has its path, even if the first run has removed it".
 Steps: upload version 1. While version 2 is on the relay, restore the base with `recover --salvage`. The relay calls, and the operator
-approves `resume`, so version 2 is delivered as unconfirmed. Repeat `recover` after each round trip.
+approves `resume`, so version 2 is unconfirmed. Repeat `recover` after each round trip.
 CONTROL=1 makes the hook unlink the file before it writes the stub.
 Expected: the last current upload is version 2.
-Got: version 2 is recorded as a path conflict and as archived, the station frees its copy, and `recover` prints `done`. The remote's
-current file stays version 1 for good.
-Cause: linkUnconfirmed keeps a hard link, so the hook's write changes it too. prepareRevision returns ErrChanged, reviseEntry records
-KeepAsConflict, and notifyFile archives the file because of its provisional upload.
 """
 
 import os
@@ -37,7 +32,7 @@ restore_backup(base, backup, salvage=True)
 relay.visit_nodes(base)
 base.run_client("recover", "--approve", "resume", check=False)
 relay.visit_nodes(base)
-check_setup(wait_until(lambda: len(list_uploads()) > 1), "version 2 was not uploaded")
+check_setup(wait_until(lambda: "version_unconfirmed" in base.list_warnings()), "version 2 is not unconfirmed")
 run_round_trips(relay, station, base, 2)
 result = recover_base(relay, station, base)
 has_passed = wait_until(lambda: list_current_ids()[-1] != first_id, 15)

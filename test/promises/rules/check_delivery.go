@@ -2,6 +2,7 @@ package rules
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -62,16 +63,13 @@ func (c *checker) addDelivery(file *fileState, e AppearanceEvent) {
 	file.deliveries = append(file.deliveries, delivery{
 		AppearanceEvent: e, index: c.index, permittedCount: len(file.ranks) + file.repeatCount, exemption: c.findRepeatExemption(file),
 	})
-	file.wasLostUnconfirmed = false
 }
 
 // findRepeatExemption returns the reason why the base cannot recognize file under a new ID, if there is one.
 func (c *checker) findRepeatExemption(file *fileState) Exemption {
 	// An ack names only an ID, so a base that has lost the file's hash cannot compare a second ID with it.
 	isForgotten := len(file.deliveries) > 0 && file.deliveries[len(file.deliveries)-1].isForgotten
-	// The lost base may itself have asked for the second ID, to confirm a file in versions/.
-	wasAskedFor := isForgotten && file.wasLostUnconfirmed
-	if isForgotten && (wasAskedFor || file.wasRaised || file.countExpiries() > 0 || c.hasStationLostStore(file)) {
+	if isForgotten && (file.wasRaised || file.countExpiries() > 0 || c.hasStationLostStore(file)) {
 		return exemptionForgottenRepeat
 	}
 	// The base has the hash, but no node can say that no other version came in between.
@@ -111,7 +109,10 @@ func (c *checker) checkOrder(file *fileState) {
 	path := file.path
 	index := slices.IndexFunc(file.ranks, func(r rank) bool { return r >= path.occupantRank })
 	if path.occupant != nil {
-		c.checkRuleUnless(c.findOrderExemption(file), ruleOrder, index >= 0, "%s took the path after the newer %s", file, path.occupant)
+		c.checkRuleUnless(cmp.Or(c.findOrderExemption(file), c.findAcceptanceExemption(path.occupant)), ruleOrder, index >= 0, "%s took the path after the newer %s", file, path.occupant)
+		if c.findAcceptanceExemption(path.occupant) != "" { // The appearance may be that of any version with these bytes.
+			index = 0
+		}
 	}
 	path.occupant, path.occupantRank = file, file.ranks[max(index, 0)]
 }
@@ -138,8 +139,11 @@ func (c *checker) forgetDeliveries(snapshotIndex int) {
 }
 
 // A confirmation permits one more delivery of each forgotten file whose ack has not returned.
-func (ConfirmationEvent) applyTo(c *checker) {
+func (e ConfirmationEvent) applyTo(c *checker) {
 	c.Counts["confirmations"]++
+	if e.AcceptsVersions {
+		c.checkAcceptanceOfVersions()
+	}
 	permittedCounts := map[*fileState]int{}
 	for text := range c.getNode(RoleBase).lines {
 		if file := c.getID(text).file; file != nil && file.isForgotten && permittedCounts[file] < min(file.countVersions(), max(len(file.ranks), len(file.deliveries))) {
@@ -148,6 +152,40 @@ func (ConfirmationEvent) applyTo(c *checker) {
 			c.Counts["repeats permitted by a confirmation"]++
 		}
 	}
+}
+
+// checkAcceptanceOfVersions requires that no file waits for the operator unless its station cannot vouch for it. A hook that
+// waits is not listed, so any such file excuses the warning.
+func (c *checker) checkAcceptanceOfVersions() {
+	c.acceptanceIndex = c.index
+	var exemption Exemption
+	for _, file := range c.files {
+		exemption = max(exemption, c.findDoubtExemption(file))
+	}
+	c.checkRuleUnless(exemption, ruleRecovery, false, "the base needs --accept-versions")
+	lines := c.getNode(RoleBase).lines
+	for _, text := range slices.Sorted(maps.Keys(lines)) {
+		file, reason := c.getID(text).file, lines[text].Reason
+		if awaitsImport := strings.Contains(reason, "forgotten"); file != nil && (awaitsImport || strings.Contains(reason, "--accept-versions")) {
+			exemption := c.findDoubtExemption(file).grantIf(!awaitsImport || c.hasAbandonedStation)
+			c.checkRuleUnless(exemption, ruleRecovery, false, "%s needs --accept-versions: %s", file, reason)
+		}
+	}
+}
+
+// findDoubtExemption applies if the station cannot confirm that file is the newest version: it has lost its record, or has
+// expired or lost a later version.
+func (c *checker) findDoubtExemption(file *fileState) Exemption {
+	hasExpiredSuccessor := slices.ContainsFunc(file.path.versions[file.Version+1:], func(later *fileState) bool { return later.countExpiries() > 0 })
+	return cmp.Or(exemptionUnconfirmed.grantIf(c.hasStationLostStore(file)), exemptionExpiredSuccessor.grantIf(hasExpiredSuccessor))
+}
+
+// findAcceptanceExemption applies if the operator has let older versions replace file, of which no node has a trace or an ack.
+func (c *checker) findAcceptanceExemption(file *fileState) Exemption {
+	if c.acceptanceIndex == 0 || !file.isForgotten || !file.isUnrecorded && !file.hasUnrecordedID {
+		return ""
+	}
+	return cmp.Or(exemptionUnconfirmed.grantIf(c.hasStationLostStore(file)), exemptionExpiredSuccessor.grantIf(file.countExpiries() > 0))
 }
 
 // countVersions returns how many deliveries the file has without any repeat.

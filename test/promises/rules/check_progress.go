@@ -221,7 +221,7 @@ func (c *checker) checkPaths(v *Verdict) {
 		if path.occupant != nil {
 			exemption := cmp.Or(
 				c.findHookExemption(path.occupant), exemptionForgottenID.grantIf(path.occupant.hasPathByUnrecordedID()),
-				c.findConfirmationExemption(path.occupant),
+				c.findAcceptanceExemption(path.occupant),
 			)
 			v.checkRuleUnless(exemption, ruleHookRuns, path.hookSHA256 == path.occupant.SHA256,
 				"the path has %s, but the hook last ran for the hash %.8q", path.occupant, path.hookSHA256)
@@ -231,24 +231,13 @@ func (c *checker) checkPaths(v *Verdict) {
 		occupant := path.occupant
 		isMet := occupant != nil && (slices.Max(occupant.ranks) >= expectedRank || c.areReconcilable(occupant, path.versions[expectedRank.getVersion()]))
 		if path.hasSeveralStates() || !isMet {
-			exemption := c.findConfirmationExemption(path.versions[expectedRank.getVersion()])
+			exemption := c.findAcceptanceExemption(path.versions[expectedRank.getVersion()])
 			if occupant != nil {
 				exemption = cmp.Or(c.findOrderExemption(occupant), exemption)
 			}
 			v.checkRuleUnless(exemption, ruleNewest, isMet, "%s ends with %v, expected version %d", path.getNewest().Path, occupant, expectedRank.getVersion())
 		}
 	}
-}
-
-// findConfirmationExemption excuses a restored base that awaits a confirmation that file is the newest version,
-// which its station cannot give: it has lost both its record and the source, or has expired a later version.
-func (c *checker) findConfirmationExemption(file *fileState) Exemption {
-	hasWarning := c.hasBaseWarning("version_unconfirmed") || file.wasLostUnconfirmed && !c.isAtStation(file)
-	if !hasWarning || c.getNode(RoleBase).restoreIndex == 0 {
-		return ""
-	}
-	hasExpiredSuccessor := slices.ContainsFunc(file.path.versions[file.Version:], func(later *fileState) bool { return later.countExpiries() > 0 })
-	return cmp.Or(exemptionUnconfirmed.grantIf(c.hasStationLostStore(file) && !file.isWatchedNow()), exemptionExpiredSuccessor.grantIf(hasExpiredSuccessor))
 }
 
 // checkRelease requires that nothing deliverable or settled takes space on a node or in a watched directory.

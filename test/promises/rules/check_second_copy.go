@@ -74,8 +74,6 @@ func (c *checker) loseOutput() {
 	c.lostPrefixes = append(c.lostPrefixes, c.prefixes...)
 	c.prefixes, c.abandoned = nil, nil
 	for _, file := range c.files {
-		isInVersions := len(file.deliveries) > 0 && file.deliveries[len(file.deliveries)-1].InVersions
-		file.wasLostUnconfirmed = file.wasLostUnconfirmed || isInVersions && c.hasBaseWarning("version_unconfirmed")
 		if file.appearanceIndex != 0 && !c.isUploaded(file) {
 			c.Counts["files in the upload backlog of a lost disk"]++
 		}
@@ -117,7 +115,7 @@ func (c *checker) checkSecondCopies(v *Verdict) {
 		case c.isAtStation(file):
 			v.checkRule(ruleSecondCopy, c.isUploaded(file), "the hook never read %s; its IDs are %v", file, file.ids)
 			if file == file.path.getNewest() && file == file.path.occupant {
-				v.checkRuleUnless(c.findConfirmationExemption(file), ruleRemoteNewest, file.path.remoteSHA256 == file.SHA256,
+				v.checkRuleUnless(c.findAcceptanceExemption(file), ruleRemoteNewest, file.path.remoteSHA256 == file.SHA256,
 					"the remote has the hash %.8q, expected %s with the IDs %v", file.path.remoteSHA256, file, file.ids)
 			}
 		case !c.isUploaded(file):

@@ -74,9 +74,6 @@ type fileState struct {
 	isAckLost bool
 	// ackReturnIndex is the listing that last cleared isAckLost. The restore of an earlier backup loses the ack again.
 	ackReturnIndex int
-	// wasLostUnconfirmed reports a loss of the base's disk that had the file in versions/, while the base
-	// awaited a confirmation. The next delivery clears it.
-	wasLostUnconfirmed bool
 	// wasUnfinished reports that a node has listed the file as an unfinished version.
 	wasUnfinished bool
 	maxRowCount   int
@@ -200,6 +197,7 @@ type checker struct {
 	exposures           []exposure
 	hasAbandonedStation bool
 	diskLossIndex       int // the latest [FaultDiskLoss]
+	acceptanceIndex     int // the latest [ConfirmationEvent] with AcceptsVersions
 	isRecovered         bool
 	isCleanedUp         bool
 }

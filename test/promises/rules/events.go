@@ -291,7 +291,10 @@ type ResendEvent struct {
 type EarlierResendEvent struct{ FileKey }
 
 // ConfirmationEvent precedes a "courier confirm".
-type ConfirmationEvent struct{}
+type ConfirmationEvent struct {
+	// AcceptsVersions reports --accept-versions, which the operator passes only after several round trips with a warning.
+	AcceptsVersions bool `json:",omitempty"`
+}
 
 // WaitEvent follows a "courier wait --until delivered" at a station, and every earlier appearance.
 type WaitEvent struct {

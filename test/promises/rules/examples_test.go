@@ -75,6 +75,7 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	bothHeldBack := ListingEvent{Node: RoleBase, Role: RoleBase, Lines: []FileLine{newLine(first, "1", StateAccepted), unfinishedLine}}
 	bothConfirmed := eventList{accepted, raised, delivered, delivered, restored, bothHeldBack, ConfirmationEvent{}}
 	awaitsConfirmation := ListingEvent{Node: RoleBase, Role: RoleBase, WarningCodes: []string{"version_unconfirmed"}}
+	acceptsVersions, forgottenSuccessor := ConfirmationEvent{AcceptsVersions: true}, eventList{accepted, second, secondAccepted, newDelivery(second), restored}
 	writtenAfterLoss := eventList{newFault(RoleBase, FaultDiskLoss), newAppearance(first, false, 8), newHook(first), RecoveryEvent{IsFinished: true}}
 	backlogLost := eventList{accepted, newAppearance(first, false, 7), newFault(RoleBase, FaultDiskLoss)}
 	recovered, hadSpace := RecoveryEvent{[]string{"1"}, true, 0}, ListingEvent{Node: "north", Role: RoleStation, QuotaBytes: LargeQuotaBytes}
@@ -205,8 +206,11 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"confirmed base repeats a file without an ack":                {[]Event{accepted, delivered, restored, heldBack, ConfirmationEvent{}, delivered}, nil},
 		"confirmed base repeats an unfinished and a finished version": {[]Event{bothConfirmed, delivered, delivered}, nil},
 		"confirmed base repeats one of them twice":                    {[]Event{bothConfirmed, delivered, delivered, delivered}, []Rule{ruleOnce}},
-		"resend of a lost unconfirmed file":                           {[]Event{accepted, newAppearance(first, true, 7), awaitsConfirmation, writtenAfterLoss}, nil},
+		"resend of a lost file in versions/":                          {[]Event{accepted, newAppearance(first, true, 7), awaitsConfirmation, writtenAfterLoss}, []Rule{ruleOnce}},
 		"resend of a lost file that had its path":                     {[]Event{accepted, delivered, awaitsConfirmation, writtenAfterLoss}, []Rule{ruleOnce}},
+		"intact station needs no acceptance of versions":              {[]Event{accepted, delivered, restored, acked, acceptsVersions}, []Rule{ruleRecovery}},
+		"accepted version replaces one that both ends have lost":      {[]Event{forgottenSuccessor, wiped, acceptsVersions, delivered}, nil},
+		"older version replaces it without an acceptance":             {[]Event{forgottenSuccessor, wiped, ConfirmationEvent{}, delivered}, []Rule{ruleOrder, ruleNewest}},
 		"confirmed base repeats a file with an ack":                   {[]Event{accepted, delivered, restored, acked, ConfirmationEvent{}, delivered}, []Rule{ruleOnce}},
 
 		"hook never runs":                 {[]Event{accepted, newAppearance(first, false, 1)}, []Rule{ruleHookRuns, ruleHookRuns}},

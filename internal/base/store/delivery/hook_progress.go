@@ -12,7 +12,7 @@ const NotifiedFileName = "notified"
 type hookProgress struct {
 	isRequired   bool          // a hook, now or later, must archive each file
 	notified     custody.IDSet // the files whose hook is not pending
-	uploaded     custody.IDSet // the files that the hook has taken, including those not yet reported as archived
+	uploaded     custody.IDSet // the files that the hook has archived, including those not yet reported as archived
 	uploadCopies custody.IDSet
 }
 

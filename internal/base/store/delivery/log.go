@@ -25,11 +25,11 @@ func (r *Registry) reportIfConflict(entry *history.Entry) {
 // MarkRenamed records that the file of d has left staging, and must never be delivered again. It requires [Registry.LockTree].
 func (r *Registry) MarkRenamed(d *Delivery) {
 	r.renamed = append(r.renamed, d)
+	if d.Entry.Outcome == history.Unconfirmed { // from an intent of release 0.4.0
+		r.markUndecided(d.Entry.ID, nil)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if d.Entry.Outcome == history.Unconfirmed {
-		r.markUnconfirmed(d.Entry.ID)
-	}
 	r.reportIfConflict(&d.Entry)
 }
 
@@ -67,9 +67,6 @@ func (r *Registry) writeHistory(batch []*Delivery) (ids []manifest.FileID, err e
 		return nil, err
 	}
 	for _, d := range batch {
-		if err := r.saveUnconfirmedEntry(&d.Entry); err != nil {
-			return nil, err
-		}
 		if err := r.history.Append(d.Entry); err != nil {
 			return nil, err
 		}

@@ -73,7 +73,7 @@ func (p *planner) findOccupiedPath(entry *history.Entry) (occupiedPath string, i
 func (r *Registry) identifyFile(in *placement.Input, info fs.FileInfo) (placement.Occupant, error) {
 	location := r.layout.GetOutputPath(in.Candidate).String()
 	if in.Latest != nil && (!in.WasRestored || !r.hasOtherVersionFile(in.Latest, info)) {
-		needsHash := in.GapAfterLatest != placement.NoGap || in.WasRestored && in.Latest.SHA256 == in.Candidate.SHA256
+		needsHash := in.WasRestored && (!in.IsPathRecorded || in.Latest.SHA256 == in.Candidate.SHA256)
 		if isLatest, err := r.tree.HasContent(location, in.Latest, needsHash); isLatest || err != nil {
 			return placement.LatestFile, err
 		}
@@ -103,36 +103,15 @@ func (r *Registry) hasForeignFile(candidate *history.Entry, stationPaths []strin
 	return false, nil
 }
 
-// errVersionFound ends the scan of isRecordedVersion.
-var errVersionFound = errors.New("version found")
-
 // isRecordedVersion reports whether the path of file has the content or the stub of one of its versions.
 func (r *Registry) isRecordedVersion(file *history.Entry) (bool, error) {
 	location := r.layout.GetOutputPath(file).String()
-	info, err := r.fs.Lstat(location)
-	if err == nil {
-		file.ModTime = info.ModTime()
-		file.SHA256, err = tree.HashFile(r.lifetime, r.fs, location)
-	}
-	if err != nil {
+	var err error
+	if file.SHA256, err = tree.HashFile(r.lifetime, r.fs, location); err != nil {
 		return false, r.lifetime.Err() // An unreadable file stays where it is.
 	}
-	if copies, err := r.history.ListCopies(file.ContentKey()); len(copies) > 0 || err != nil {
-		return err == nil, err
-	}
-	// A copy of the tree may have changed the time, without which the history has no index.
-	pattern, _ := history.ParsePattern("/" + file.Path) // After an error it matches every file.
-	filter := history.Filter{Pattern: pattern, Station: file.ID.Station, IsNewestFirst: true, SkipsVersionLookup: true}
-	err = r.history.Scan(r.lifetime, filter, func(entry *history.Entry) error {
-		if entry.Path == file.Path && entry.Outcome != history.Expired && (entry.SHA256 == file.SHA256 || r.matchesStub(entry, location)) {
-			return errVersionFound
-		}
-		return nil
-	})
-	if errors.Is(err, errVersionFound) {
-		return true, nil
-	}
-	return false, err
+	versions, err := r.history.ListVersions(file.PathKey()) // A copy of the tree may have changed the time.
+	return slices.ContainsFunc(versions, func(entry *history.Entry) bool { return entry.SHA256 == file.SHA256 || r.matchesStub(entry, location) }), err
 }
 
 // hasOtherVersionFile reports whether an unrecorded delivery has moved the file of latest to the versions
@@ -182,22 +161,17 @@ func (r *Registry) findConflictingPaths(found *conflictingPaths, candidate *hist
 }
 
 // HasKeptPath reports whether nothing shows that a delivery may have taken the path from latest, whose hash inquiry has.
-// A gap that is only possible must coincide with a sign that the source was written again, or a station with a new
+// A later delivery that is only possible must coincide with a sign that the source was written again, or a station with a new
 // disk would send its whole archive to a restored base.
 func (r *Registry) HasKeptPath(latest *history.Entry, inquiry *manifest.Secret) (bool, error) {
-	p := r.newPlanner()
-	gap, gapErr := p.findGapAfterDelivery(latest, latest.ID)
-	shownGap, shownErr := p.findSmallestGap(latest, latest.ID, (*placement.Completeness).FindShownGap)
-	copies, copiesErr := p.listCopies(latest, latest.ID)
-	rivals, rivalsErr := p.listRivals(latest)
-	switch err := errors.Join(gapErr, shownErr, copiesErr, rivalsErr); {
-	case err != nil || shownGap == placement.KnownGap || r.isDisplaced(latest, copies, rivals):
+	switch in, err := r.newPlanner().readHistory(latest); {
+	case err != nil || in.Latest == nil || in.Latest.ID != latest.ID || in.IsLatestDisplaced:
 		return false, err
-	case gap == placement.NoGap:
+	case !in.MayHaveReplacedLatest():
 		return true, nil
 	case !isCopiedTime(inquiry.ModTime, latest.ModTime):
 		return false, nil
-	case shownGap != placement.NoGap && inquiry.Delta.ChangedAt > findLastAcceptance(latest, copies): // A copy back also sets the change time.
+	case in.HasSignOfReplacement() && inquiry.Delta.ChangedAt > findLastAcceptance(latest, in.Copies): // A copy back also sets the change time.
 		return false, nil
 	}
 	location, isIntact, err := r.FindDelivered(latest)

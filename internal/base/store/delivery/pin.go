@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"courier/internal/base/store/placement"
 	"courier/internal/base/store/tree"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -112,28 +111,25 @@ func (r *Registry) MarkUploading(id manifest.FileID, isUploading bool) {
 	r.findPin(id).isUploading = isUploading
 }
 
-// CheckCurrent classifies the pinned file at location. Even one that has its path is not current if its
-// hook was pending in a backup, and a newer version was delivered before the restore.
-func (r *Registry) CheckCurrent(entry *history.Entry, location tree.Path) (isCurrent, isUnconfirmed bool, err error) {
-	gap, hasPath := placement.NoGap, location.Root == r.layout.OutputDirectory
+// CheckCurrent reports whether the pinned file at location has its path. It returns [ErrUndecided] if an earlier base may have
+// uploaded a newer version, as for a hook that was pending in a backup.
+func (r *Registry) CheckCurrent(entry *history.Entry, location tree.Path) (isCurrent bool, err error) {
+	isCurrent = location.Root == r.layout.OutputDirectory
 	// No delivery displaces a file that has left its path, and that may have an upload copy.
-	if isPresent, _ := r.tree.HasContent(location.String(), entry, false); hasPath && !isPresent {
+	if isPresent, _ := r.tree.HasContent(location.String(), entry, false); isCurrent && !isPresent {
 		isDisplaced, err := r.IsDisplaced(entry)
-		if err != nil {
-			return false, false, err
+		if isDisplaced || err != nil {
+			return false, err
 		}
-		hasPath = !isDisplaced
 	}
-	if hasPath {
-		gap, err = r.newPlanner().findGapAfterDelivery(entry, entry.ID)
+	if !isCurrent {
+		return false, nil
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if gap.NeedsConfirmation() {
-		r.markUnconfirmed(entry.ID)
+	if mustWait, err := r.newPlanner().mustHookWait(entry); !mustWait || err != nil {
+		return true, err
 	}
-	isUnconfirmed = r.unconfirmed.files.Contains(entry.ID)
-	return hasPath && gap == placement.NoGap && !isUnconfirmed, isUnconfirmed, err
+	r.markUndecided(entry.ID, nil)
+	return false, ErrUndecided
 }
 
 // findPin returns nil unless id is pinned. It requires mutex.

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"slices"
 
 	"courier/internal/base/store/placement"
@@ -18,14 +19,13 @@ type planner struct {
 	isUnrelated    map[history.PathKey]bool // a result of [history.History.SelectUnrelated]
 	hasContent     map[history.ContentKey]bool
 	directories    tree.DirectorySet // found to be directories, not symbolic links
-	completeness   map[fleet.NodeID]*placement.Completeness
-	hashedBytes    int64 // by the revisions of unconfirmed files
+	knowledge      map[fleet.NodeID]*placement.Knowledge
 }
 
 func (r *Registry) newPlanner() *planner {
 	return &planner{
 		registry: r, newestVersions: map[history.PathKey]*history.Entry{}, hasContent: map[history.ContentKey]bool{},
-		directories: tree.DirectorySet{}, completeness: map[fleet.NodeID]*placement.Completeness{},
+		directories: tree.DirectorySet{}, knowledge: map[fleet.NodeID]*placement.Knowledge{},
 	}
 }
 
@@ -97,20 +97,14 @@ func (p *planner) planStagedFile(d *Delivery) error {
 }
 
 func (p *planner) planContent(d *Delivery) error {
-	isOldResend := d.Entry.IsResend() && !d.IsAgain
-	if isOldResend {
-		if err := p.resolvePosition(&d.Entry); err != nil {
-			return err
-		}
-	}
-	in, err := p.readHistory(&d.Entry)
+	in, err := p.readInput(d)
 	if err != nil {
 		return err
 	}
-	in.IsRequested = placement.IsRequested(in, d.IsAgain, *p.registry.resends.requested.Load(), *p.registry.resends.confirming.Load())
-	in.IsOldResend = isOldResend
-	in.IsRequested = in.IsRequested || p.registry.answersOpenRequest(in)
-	err = p.planDelivery(d, in)
+	if err = p.planDelivery(d, in); err == nil && d.decision == placement.Wait {
+		p.registry.markUndecided(d.Entry.ID, d)
+		return ErrUndecided
+	}
 	d.mayBeLastCopy = d.decision == placement.DropDuplicate && p.registry.mayBeLastCopy(in.Copies)
 	if in.IsOldResend && d.decision == placement.DropDuplicate {
 		d.Entry.Version = 0 // see [history.Entry.IsOldDuplicate]
@@ -118,19 +112,32 @@ func (p *planner) planContent(d *Delivery) error {
 	return err
 }
 
+// readInput is readHistory for a staged file.
+func (p *planner) readInput(d *Delivery) (in placement.Input, err error) {
+	isOldResend := d.Entry.IsResend() && !d.IsAgain
+	if isOldResend {
+		err = p.resolvePosition(&d.Entry)
+	}
+	in, readErr := p.readHistory(&d.Entry)
+	in.IsRequested = placement.IsRequested(in, d.IsAgain, *p.registry.resends.requested.Load())
+	in.IsOldResend = isOldResend
+	in.IsRequested = in.IsRequested || p.registry.answersOpenRequest(in)
+	return in, cmp.Or(err, readErr)
+}
+
 // resolvePosition sets [history.Entry.Position] of a resend that its station could not call the newest version.
 func (p *planner) resolvePosition(resend *history.Entry) error {
 	r, position := p.registry, resend.ResendOf
 	for isVisited := map[manifest.FileID]bool{}; !isVisited[position]; {
 		isVisited[position] = true
-		repeated, err := r.history.GetEntry(position)
+		repeated, err := r.getEntryOrRow(position)
 		if err != nil {
 			return err
 		} else if repeated != nil && repeated.IsResend() {
 			position = repeated.ResendOf
 		}
 	}
-	resend.Position = p.getCompleteness(resend.ID.Station).SkipRepeats(position)
+	resend.Position = position
 	// After a revert, the same version has a later position too.
 	latest, err := r.history.GetLatest(resend.PathKey())
 	if latest != nil && latest.ContentKey() == resend.ContentKey() && placement.Order(r.options.CompareRuns).HasLaterPosition(latest, resend) {
@@ -155,9 +162,8 @@ func (p *planner) planDelivery(d *Delivery, in placement.Input) (err error) {
 		in.Competitors = append(in.Competitors, copies...)
 	}
 
-	needsOwnNumber := in.AwaitsRunOrder() // It decides if the station cannot order the runs.
 	d.setDecision(placement.Decide(in))
-	if in.Latest != nil && (d.Entry.Outcome == history.Delivered || d.Entry.Outcome == history.Unconfirmed && !needsOwnNumber) {
+	if in.Latest != nil && d.Entry.Outcome == history.Delivered {
 		d.Entry.Version = max(d.Entry.Version, in.Latest.Version+1) // the history orders by number alone
 	}
 	if d.decision != placement.TakePath {
@@ -176,45 +182,43 @@ func (p *planner) planDelivery(d *Delivery, in placement.Input) (err error) {
 
 // readHistory returns the input for candidate as if its path were vacant.
 func (p *planner) readHistory(candidate *history.Entry) (in placement.Input, err error) {
+	if in, err = p.readEntries(candidate); err == nil && in.WasRestored {
+		in.OpenRows, err = p.registry.listOpenRows(candidate, in.Latest)
+		in.IsPathRecorded = in.KnowsEveryOccupant()
+		in.HasHeldCopy = slices.ContainsFunc(in.OpenRows, func(row *history.Entry) bool {
+			if row.ContentKey() != candidate.ContentKey() {
+				return false
+			}
+			// No operator is asked to confirm an expired row, which is what a reissue leaves.
+			restore := p.registry.options.Restore
+			return restore.IsHeld(row.ID) && (!in.Settled.Contains(row.ID) || restore.ListDelivered().Contains(row.ID))
+		})
+	}
+	return in, err
+}
+
+// readEntries is readHistory without the open rows.
+func (p *planner) readEntries(candidate *history.Entry) (in placement.Input, err error) {
 	r := p.registry
 	in = placement.Input{
-		Order: r.options.CompareRuns, Candidate: candidate, WasRestored: r.options.Restore.WasRestored(),
-		GapAfterCandidate: p.getCompleteness(candidate.ID.Station).FindGap(candidate, candidate.ID),
-	}
-	if !r.unconfirmed.accepted.Load().Contains(candidate.ID) {
-		in.IsRunOrderAwaited = r.options.Restore.IsRunOrderAwaited
-	}
-	// No node can ever confirm such a resend, and it would not be archived while it is unconfirmed.
-	if candidate.HasPosition() && in.GapAfterCandidate.NeedsConfirmation() && p.getCompleteness(candidate.ID.Station).HasUnexplainedAcks() {
-		in.GapAfterCandidate = placement.KnownGap
+		Knowledge: p.getKnowledge(candidate.ID.Station), Candidate: candidate,
+		WasRestored: r.options.Restore.WasRestored(), IsRunOrderAwaited: r.options.Restore.IsRunOrderAwaited,
 	}
 	if p.isUnrelated[candidate.PathKey()] {
-		in.IsPathRecorded = in.WasRestored && p.getCompleteness(candidate.ID.Station).IsPathRecorded(nil, candidate)
 		return in, nil
 	}
 	if in.Copies, err = p.listCopies(candidate, candidate.ID); err != nil {
 		return in, err
 	}
-	for _, other := range in.Copies {
-		if other.Outcome == history.Unconfirmed && r.HasUnconfirmedLink(other) {
-			in.UnconfirmedCopy = other
-		}
-	}
 	if in.Competitors, err = p.listRivals(candidate); err != nil {
 		return in, err
 	}
-	in.Latest, err = r.history.GetLatest(candidate.PathKey())
-	in.IsPathRecorded = in.WasRestored && p.getCompleteness(candidate.ID.Station).IsPathRecorded(in.Latest, candidate)
-	if in.Latest == nil {
+	if in.Latest, err = r.history.GetLatest(candidate.PathKey()); in.Latest == nil {
 		return in, err
 	}
 	versions, err := p.listCopies(in.Latest, candidate.ID)
-	if err != nil {
-		return in, err
-	}
 	in.IsLatestDisplaced = r.isDisplaced(in.Latest, versions, in.Competitors)
 	in.Competitors = append(in.Competitors, versions...)
-	in.GapAfterLatest, err = p.findSmallestGap(in.Latest, candidate.ID, (*placement.Completeness).FindGapUntil)
 	return in, err
 }
 
@@ -252,39 +256,15 @@ func (p *planner) listCopies(entry *history.Entry, ignoredID manifest.FileID) ([
 	}), err
 }
 
-// findGapAfterDelivery returns the gap after a recorded file or after its newest duplicate.
-func (p *planner) findGapAfterDelivery(entry *history.Entry, ignoredID manifest.FileID) (placement.Gap, error) {
-	return p.findSmallestGap(entry, ignoredID, (*placement.Completeness).FindGap)
-}
-
-type gapFinder func(*placement.Completeness, *history.Entry, manifest.FileID) placement.Gap
-
-// findSmallestGap applies findGap to entry and to its duplicates.
-func (p *planner) findSmallestGap(entry *history.Entry, ignoredID manifest.FileID, findGap gapFinder) (placement.Gap, error) {
-	completeness := p.getCompleteness(entry.ID.Station)
-	gap := findGap(completeness, entry, ignoredID)
-	if gap == placement.NoGap {
-		return gap, nil
-	}
-	copies, err := p.listCopies(entry, ignoredID)
-	for _, other := range copies {
-		if other.Outcome == history.Duplicate {
-			gap = min(gap, findGap(completeness, other, ignoredID))
-		}
-	}
-	return gap, err
-}
-
-func (p *planner) getCompleteness(station fleet.NodeID) *placement.Completeness {
-	if p.completeness[station] == nil {
+func (p *planner) getKnowledge(station fleet.NodeID) *placement.Knowledge {
+	if p.knowledge[station] == nil {
 		r := p.registry
-		c := &placement.Completeness{Order: r.options.CompareRuns, Accepted: *r.unconfirmed.accepted.Load()}
-		// In this order, Unrecorded covers every ack that the other values depend on.
-		c.Answer, c.IsAnswerRequired = r.options.Restore.GetTakeoverAnswer(station)
-		c.Settled = r.options.Restore.ListSettled()
-		c.Acked = r.options.Restore.ListDelivered()
-		c.Unrecorded = r.ListUnrecorded().SelectStation(station)
-		p.completeness[station] = c
+		k := r.readAnswer(station) // In this order, Unexplained covers every ack that the other values depend on.
+		k.Settled = r.options.Restore.ListSettled()
+		if k.Unexplained = r.ListUnrecorded().SelectStation(station); !k.Unexplained.IsEmpty() {
+			k.Unexplained = k.Unexplained.Subtract(r.listRowIDs())
+		}
+		p.knowledge[station] = k
 	}
-	return p.completeness[station]
+	return p.knowledge[station]
 }

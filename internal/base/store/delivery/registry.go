@@ -16,8 +16,10 @@ import (
 	"courier/internal/base/store/tree"
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
+	"courier/internal/storage/history/export"
 	"courier/internal/storage/vfs"
 )
 
@@ -27,6 +29,8 @@ type Staging interface {
 	LogIntents(batch []*Delivery)
 	// FinishLogging reports the result of [Registry.LogRenamed] for batch. Without an error, it may be acked.
 	FinishLogging(batch []*Delivery, err error)
+	// FinishImport reports the files that have entered the history from imported rows.
+	FinishImport(custody.IDSet)
 	// ResumeDeferred reports that a pin has ended, or else that one has timed out.
 	ResumeDeferred(isUnpinned bool)
 }
@@ -63,7 +67,8 @@ type Registry struct {
 	movedBeforeUpgrade idfile.Set // see [Registry.MayBeUploadedByEarlierRelease]
 	onEarlierDisk      idfile.Set // files that were delivered before the present output disk was installed
 	stubs              stubLog
-	unconfirmed        unconfirmedState
+	undecided          undecidedState
+	imports            importState
 	resends            resendRequests
 	editedVersions     sync.Map // the IDs for which mayBeEdited was true
 
@@ -79,7 +84,9 @@ type Registry struct {
 
 // New returns a registry that must be opened with [Registry.Load]. The end of lifetime cancels its reads.
 func New(lifetime context.Context, options Options) *Registry {
-	return &Registry{options: options, fs: options.FS, layout: options.Layout, tree: options.Tree, lifetime: lifetime, Events: concurrency.NewSignal()}
+	r := &Registry{options: options, fs: options.FS, layout: options.Layout, tree: options.Tree, lifetime: lifetime, Events: concurrency.NewSignal()}
+	r.undecided.staged, r.undecided.needsReview, r.imports.summaries = map[manifest.FileID]*Delivery{}, true, map[fleet.NodeID][]export.Summary{}
+	return r
 }
 
 // Load opens the history and the records beside it.
@@ -93,7 +100,7 @@ func (r *Registry) Load() error {
 			return err
 		}
 	}
-	if err := r.loadUnconfirmed(); err != nil {
+	if err := errors.Join(r.openRows(false), r.undecided.accepted.OpenFile(r.LocateIDFile(acceptedFileName)), r.loadUnconfirmed()); err != nil {
 		return err
 	}
 	r.reportDelivered(r.history.CollectIDs())
@@ -128,16 +135,22 @@ func (r *Registry) CountConflicts() int {
 	return r.conflictCount
 }
 
-// Maintain repairs the history, and continues the removals and the reviews that are due.
-func (r *Registry) Maintain() error {
+// Maintain repairs the history, and continues the removals that are due.
+func (r *Registry) Maintain() (err error) {
 	r.RemoveRedundantVersions()
-	return errors.Join(r.history.Maintain(), r.pruned.SaveChanges(), r.ReviewUnconfirmed())
+	if rows := r.imports.rows.Load(); rows != nil {
+		err = rows.Maintain()
+	}
+	return errors.Join(err, r.history.Maintain(), r.pruned.SaveChanges())
 }
 
 // Close is valid after a failed Load too.
 func (r *Registry) Close() (err error) {
 	if r.history != nil {
 		err = r.history.Close()
+	}
+	if rows := r.imports.rows.Load(); rows != nil {
+		err = errors.Join(err, rows.Close())
 	}
 	return errors.Join(err, r.stubs.closeReplicas())
 }

@@ -21,11 +21,6 @@ func (r *Registry) prepareDestination(d *Delivery, directories tree.DirectorySet
 	if err := r.removeConflictingPaths(d); err != nil {
 		return err
 	}
-	if d.Entry.Outcome == history.Unconfirmed {
-		if err := r.linkUnconfirmed(&d.Entry, d.SourcePath, directories); err != nil {
-			return err
-		}
-	}
 	destination := r.layout.GetDeliveryPath(&d.Entry)
 	if err := tree.WalkDirectories(destination.GetParent(), directories, r.tree.CreateDirectory); err != nil || d.superseded == nil {
 		return err

@@ -13,7 +13,6 @@ import (
 const (
 	requestedFileName  = "resend-requested"
 	repeatedFileName   = "resend-repeated"
-	confirmingFileName = "resend-confirming"
 	duplicatesFileName = "inquiry-duplicates"
 )
 
@@ -24,8 +23,6 @@ type resendRequests struct {
 	requested idfile.Set
 	// repeated has the files that were requested more than once.
 	repeated idfile.Set
-	// confirming has the files that the base itself has asked for, so that their hooks can call them current.
-	confirming idfile.Set
 	// duplicates has the inquiries whose content the base has asked for only so that their stations keep a copy.
 	duplicates idfile.Set
 }
@@ -34,8 +31,7 @@ func (r *Registry) loadResendRequests() error {
 	return errors.Join(
 		r.resends.requested.OpenFile(r.LocateIDFile(requestedFileName)),
 		r.resends.repeated.OpenFile(r.LocateIDFile(repeatedFileName)),
-		r.resends.duplicates.OpenFile(r.LocateIDFile(duplicatesFileName)),
-		r.resends.confirming.OpenFile(r.LocateIDFile(confirmingFileName)))
+		r.resends.duplicates.OpenFile(r.LocateIDFile(duplicatesFileName)))
 }
 
 // RecordResendRequest durably allows one more delivery of the version of each of ids.

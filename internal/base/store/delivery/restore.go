@@ -24,7 +24,7 @@ type RestoreState interface {
 	ListDelivered() custody.IDSet
 	// ListSettled returns those and the expired files.
 	ListSettled() custody.IDSet
-	// GetTakeoverAnswer returns the fields Answer and IsAnswerRequired of [placement.Completeness].
+	// GetTakeoverAnswer returns the fields Answer and IsExportRequired of [placement.Knowledge].
 	GetTakeoverAnswer(station fleet.NodeID) (answer custody.TakeoverAnswer, isRequired bool)
 	// IsRunOrderAwaited is [custody.Ledger.IsRunOrderAwaited].
 	IsRunOrderAwaited(station fleet.NodeID, a, b fleet.Epoch) bool

@@ -47,7 +47,7 @@ func (r *Registry) mayBeLastCopy(copies []*history.Entry) (mayBeLost bool) {
 		if !r.HasFile(other) {
 			continue
 		}
-		precedesRestore := r.options.GetRestoredAt != nil && !other.SettledAt.UTC().After(r.options.GetRestoredAt())
+		precedesRestore := other.IsImported || r.options.GetRestoredAt != nil && !other.SettledAt.UTC().After(r.options.GetRestoredAt())
 		if !precedesRestore && !r.onEarlierDisk.Load().Contains(other.ID) || !r.tree.IsAbsent(r.LocateFile(other)) {
 			return false
 		}

@@ -95,10 +95,3 @@ func (r *Registry) matchesStub(entry *history.Entry, location string) bool {
 	checksum, err := r.computeStubChecksum(location)
 	return err == nil && slices.Contains(checksums, checksum)
 }
-
-// HasStubs reports whether the hook has ever left a stub.
-func (r *Registry) HasStubs() bool {
-	r.stubs.mutex.Lock()
-	defer r.stubs.mutex.Unlock()
-	return len(r.stubs.markers) > 0
-}

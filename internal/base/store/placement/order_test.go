@@ -44,7 +44,7 @@ func TestLateResendKeepsNoNewerVersionFromItsPath(t *testing.T) {
 	old := &history.Entry{ID: manifest.FileID{Sequence: 1}, Outcome: history.Delivered}
 	newest := &history.Entry{ID: manifest.FileID{Sequence: 2}, SHA256: [32]byte{1}}
 	secondResend := &history.Entry{ID: manifest.FileID{Sequence: 4}, ResendOf: manifest.FileID{Sequence: 3}, Outcome: history.Late}
-	if decision := Decide(Input{Candidate: newest, Latest: old, Competitors: []*history.Entry{old, secondResend}}); decision != TakePath {
+	if decision := Decide(Input{Knowledge: &Knowledge{}, IsRunOrderAwaited: isNeverAwaited, Candidate: newest, Latest: old, Competitors: []*history.Entry{old, secondResend}}); decision != TakePath {
 		t.Errorf("the decision is %d, expected %d", decision, TakePath)
 	}
 }

@@ -32,16 +32,14 @@ const (
 
 // Input is all that a decision depends on. No list contains the candidate.
 type Input struct {
-	Order     Order
+	*Knowledge
 	Candidate *history.Entry
 	// IsRequested reports that the candidate must be written even if its content was delivered before.
 	IsRequested bool
-	// KeepsUnknownFile reports that IsRequested is no reason to replace a file that the history does not describe.
-	KeepsUnknownFile bool
 	// IsOldResend reports a resend that the station could not call the newest version. It may still be the newest
 	// delivered one, which its [history.Entry.Position] decides.
 	IsOldResend bool
-	// IsRunOrderAwaited is [custody.Ledger.IsRunOrderAwaited], or nil if the candidate must not wait for its station.
+	// IsRunOrderAwaited is [custody.Ledger.IsRunOrderAwaited].
 	IsRunOrderAwaited func(station fleet.NodeID, a, b fleet.Epoch) bool
 
 	// Latest is the recorded version that last took the path, or nil.
@@ -53,21 +51,21 @@ type Input struct {
 	Competitors []*history.Entry
 	// Copies are the recorded files with the candidate's path, modification time and hash.
 	Copies []*history.Entry
-	// UnconfirmedCopy is one of Copies that is unconfirmed and whose content the base still has, or nil.
-	UnconfirmedCopy *history.Entry
+	// OpenRows have the path, an ancestor or a descendant.
+	OpenRows []*history.Entry
+	// HasHeldCopy reports that one of OpenRows has the candidate's content, and waits for its ack or for the operator.
+	HasHeldCopy bool
 
 	// WasRestored reports that a file which the history does not describe may be a delivery.
 	WasRestored bool
 	// IsPathRecorded reports that the history of a restored base has every delivery that can occupy the path,
 	// except perhaps one of the candidate itself.
 	IsPathRecorded bool
-	// GapAfterLatest ends at the candidate.
-	GapAfterLatest, GapAfterCandidate Gap
 
 	Occupant Occupant
 }
 
-// Decision is what the base does with a candidate. It acks the candidate in every case.
+// Decision is what the base does with a candidate. It acks the candidate unless that must wait.
 type Decision uint8
 
 // The decisions.
@@ -82,15 +80,15 @@ const (
 	KeepAsLate
 	// KeepAsConflict: the candidate goes to the versions directory, because its path is unavailable.
 	KeepAsConflict
-	// KeepAsUnconfirmed: the candidate goes to the versions directory, and is decided again when the base knows more.
-	KeepAsUnconfirmed
+	// Wait: the candidate stays staged, and is decided again when the base knows more.
+	Wait
 )
 
-// GetOutcome returns how the history records the decision.
+// GetOutcome returns how the history records the decision. It does not record [Wait], which claims no path.
 func (d Decision) GetOutcome() history.Outcome {
 	return [...]history.Outcome{
 		TakePath: history.Delivered, AdoptOccupant: history.Delivered, DropDuplicate: history.Duplicate,
-		KeepAsLate: history.Late, KeepAsConflict: history.Conflict, KeepAsUnconfirmed: history.Unconfirmed,
+		KeepAsLate: history.Late, KeepAsConflict: history.Conflict, Wait: history.Late,
 	}[d]
 }
 
@@ -101,10 +99,12 @@ func Decide(in Input) Decision {
 		return KeepAsLate
 	case in.IsOldResend && len(in.Copies) > 0 && !in.IsRequested:
 		return DropDuplicate
-	case in.isRepeatedResend() || in.repeatsUnconfirmed() || in.repeatsLatest() && in.isLatestCurrent():
+	case in.isRepeatedResend() || in.repeatsLatest() && in.isLatestCurrent():
 		return DropDuplicate
-	case in.AwaitsRunOrder():
-		return in.dropIfDelivered(KeepAsUnconfirmed)
+	case in.HasHeldCopy && !in.IsRequested:
+		return Wait
+	case in.awaitsRunOrder():
+		return in.dropIfDelivered(Wait)
 	case in.isSuperseded():
 		return in.dropIfDelivered(KeepAsLate)
 	case !in.mayReplaceOccupant() && !slices.ContainsFunc(in.Copies, in.isRetained):
@@ -115,8 +115,8 @@ func Decide(in Input) Decision {
 		return AdoptOccupant
 	case in.Occupant == LatestFile && in.repeatsLatest(): // The hook may have uploaded a version in between.
 		return AdoptOccupant
-	case in.GapAfterCandidate.NeedsConfirmation():
-		return KeepAsUnconfirmed
+	case in.isUncertain():
+		return Wait
 	default:
 		return TakePath
 	}
@@ -134,11 +134,6 @@ func (in Input) repeatsLatest() bool {
 	return !in.IsRequested && isSameVersion(in.Candidate, in.Latest)
 }
 
-// repeatsUnconfirmed reports whether in.UnconfirmedCopy can take the path in place of the candidate.
-func (in Input) repeatsUnconfirmed() bool {
-	return !in.IsRequested && isSameVersion(in.Candidate, in.UnconfirmedCopy)
-}
-
 // isSameVersion reports whether candidate is the same version as recorded, which may be nil. It is false for a
 // finished candidate after an unfinished version, which an uplink may have skipped.
 func isSameVersion(candidate, recorded *history.Entry) bool {
@@ -147,7 +142,7 @@ func isSameVersion(candidate, recorded *history.Entry) bool {
 
 // isLatestCurrent reports whether no delivery has taken the path from in.Latest.
 func (in Input) isLatestCurrent() bool {
-	return !in.IsLatestDisplaced && !in.GapAfterLatest.IsSuspected() && !in.mayHaveUnrecordedOccupant()
+	return !in.IsLatestDisplaced && !in.MayHaveReplacedLatest() && !in.mayHaveUnrecordedOccupant()
 }
 
 func (in Input) hasUnknownOccupant() bool {
@@ -160,7 +155,7 @@ func (in Input) mayHaveUnrecordedOccupant() bool {
 }
 
 func (in Input) isSuperseded() bool {
-	return in.GapAfterCandidate == KnownGap || slices.ContainsFunc(in.Competitors, in.isSupersededBy)
+	return slices.ContainsFunc(in.Competitors, in.isSupersededBy)
 }
 
 func (in Input) isSupersededBy(other *history.Entry) bool {
@@ -171,10 +166,10 @@ func (in Input) isSupersededBy(other *history.Entry) bool {
 	return !isLateResend && !isDroppedCopy && !in.Order.IsNewer(in.Candidate, other)
 }
 
-// AwaitsRunOrder reports whether the candidate is superseded only by the version numbers of runs that its station has yet to order.
-func (in Input) AwaitsRunOrder() (isAwaited bool) {
+// awaitsRunOrder reports whether the candidate is superseded only by the version numbers of runs that its station has yet to order.
+func (in Input) awaitsRunOrder() (isAwaited bool) {
 	candidate := in.Candidate
-	if in.IsRunOrderAwaited == nil || in.GapAfterCandidate == KnownGap || candidate.IsResend() || !in.isSuperseded() {
+	if candidate.IsResend() || !in.isSuperseded() || in.Accepted.Contains(candidate.ID) {
 		return false
 	}
 	for _, other := range in.Competitors {
@@ -195,7 +190,7 @@ func (in Input) AwaitsRunOrder() (isAwaited bool) {
 // the history lacks, or a damaged one that the operator has asked for again.
 func (in Input) mayReplaceOccupant() bool {
 	if in.hasUnknownOccupant() {
-		return in.mayHaveUnrecordedOccupant() || in.IsRequested && !in.KeepsUnknownFile && in.Latest != nil && in.Occupant != UnknownTree
+		return in.mayHaveUnrecordedOccupant() || in.IsRequested && in.Latest != nil && in.Occupant != UnknownTree
 	}
 	return in.Occupant != Unusable
 }

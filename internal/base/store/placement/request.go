@@ -8,14 +8,13 @@ import (
 )
 
 // IsRequested returns [Input.IsRequested]. isAgain is [manifest.Secret.Again]. requested are the recorded files
-// that an operator has asked for again, and confirming those that the base has asked for although they have their paths.
+// that an operator has asked for again.
 //
 // A resend does not say who asked for it. It counts as an operator's unless a recorded copy accounts for it
 // and no operator has asked since that copy. So a base that has lost requested still writes the first resend.
-func IsRequested(in Input, isAgain bool, requested, confirming custody.IDSet) bool {
+func IsRequested(in Input, isAgain bool, requested custody.IDSet) bool {
 	return (isAgain || in.Candidate.IsResend()) && !slices.ContainsFunc(in.Copies, func(recorded *history.Entry) bool {
-		isConfirmation := in.Candidate.IsResend() && confirming.Contains(recorded.ID)
-		return !requested.Contains(recorded.ID) && (isConfirmation || in.Order.accountsFor(recorded, in.Candidate) || in.repeatsAnswer(recorded, requested))
+		return !requested.Contains(recorded.ID) && (in.Order.accountsFor(recorded, in.Candidate) || in.repeatsAnswer(recorded, requested))
 	})
 }
 
@@ -38,7 +37,7 @@ func (o Order) accountsFor(recorded, candidate *history.Entry) bool {
 		return true
 	case o.compareIDs(recorded.ID, candidate.ResendOf) > 0: // The version has been written again since.
 		return true
-	default: // The base itself asks for an unconfirmed version.
+	default: // Release 0.4.0 itself asks for an unconfirmed version.
 		return recorded.Outcome == history.Unconfirmed || recorded.IsRevision
 	}
 }

@@ -17,7 +17,6 @@ import (
 const (
 	ArchivedFileName = "archived"
 	ExemptFileName   = "archive-exempt"
-	uploadedFileName = "uploaded-unconfirmed"
 )
 
 // archivalProgress has the sets of [custody.Archival]. It belongs to the notifier.
@@ -25,8 +24,6 @@ type archivalProgress struct {
 	notifier                   *Notifier
 	archived, exempt           custody.IDSet
 	savedArchived, savedExempt idfile.Set
-	// uploadedUnconfirmed are archived only once it is known that the hook need not upload them as current.
-	uploadedUnconfirmed idfile.Set
 }
 
 // openSets exempts the files for which the hook will not run again, unless the base has recorded its results.
@@ -34,7 +31,6 @@ func (a *archivalProgress) openSets(n *Notifier, notified custody.IDSet, hadHook
 	a.notifier = n
 	exemptFile := n.deliveries.LocateIDFile(ExemptFileName)
 	hasResults, err := tree.ExistsAny(n.fs, exemptFile.Paths...)
-	err = errors.Join(err, a.uploadedUnconfirmed.OpenFile(n.deliveries.LocateIDFile(uploadedFileName)))
 	if err := errors.Join(err, a.savedArchived.OpenFile(n.deliveries.LocateIDFile(ArchivedFileName)), a.savedExempt.OpenFile(exemptFile)); err != nil {
 		return err
 	}
@@ -48,14 +44,12 @@ func (a *archivalProgress) openSets(n *Notifier, notified custody.IDSet, hadHook
 		err = exemptFile.RepairReplicas(a.exempt)
 	}
 	a.reportSets()
-	a.shareUploaded(notified)
+	a.shareUploaded()
 	return err
 }
 
 // shareUploaded must be called while the file that the hook has moved is still pinned.
-func (a *archivalProgress) shareUploaded(notified custody.IDSet) {
-	a.notifier.deliveries.SetUploaded(a.archived.Union(a.uploadedUnconfirmed.Load().Subtract(notified)))
-}
+func (a *archivalProgress) shareUploaded() { a.notifier.deliveries.SetUploaded(a.archived) }
 
 func (a *archivalProgress) reportSets() {
 	a.notifier.reportArchival(custody.Archival{HasHook: true, Archived: a.archived, Exempt: a.exempt})
@@ -87,6 +81,24 @@ func (n *Notifier) reportArchival(statement custody.Archival) {
 		statement.Time = n.options.Now()
 		n.options.ReportArchival(statement)
 	}
+}
+
+// adoptEarlierResult reports whether entry is imported, and the earlier base has archived or exempted it.
+func (a *archivalProgress) adoptEarlierResult(entry *history.Entry) (isAdopted bool, err error) {
+	if !entry.IsImported {
+		return false, nil
+	}
+	switch earlier, ids := a.notifier.options.Restore.GetArchival(), custody.NewIDSet(entry.ID); {
+	case earlier.Archived.Contains(entry.ID) && entry.IsResend():
+		return true, a.recordResult(entry, true)
+	case earlier.Archived.Contains(entry.ID):
+		a.archived = a.archived.Union(ids)
+	case earlier.Exempt.Contains(entry.ID):
+		a.exempt = a.exempt.Union(ids)
+	default:
+		return false, nil
+	}
+	return true, nil
 }
 
 // recordResult archives entry if isUploaded, together with its duplicates, its earlier copies and the files that those repeat.

@@ -96,7 +96,7 @@ func (r *run) removeArchived(entry *history.Entry, location string, stamp vfs.St
 	defer func() { r.removingCount-- }()
 	r.runEnded.Notify()
 	r.deliveries.MarkUploading(entry.ID, true)
-	r.archival.shareUploaded(r.notified)
+	r.archival.shareUploaded()
 	r.withoutLock(func() { err = r.saveArchival() })
 	if err != nil && !vfs.IsNoSpace(err) { // Only the removal frees the space. A crash then costs a resend.
 		return fmt.Errorf("record the upload: %w", err)

@@ -24,9 +24,6 @@ type Notification struct {
 	// The next two fields are set only for [Direct]. MayConflict reports that an earlier file had an ancestor of the path, or was below it.
 	MayConflict bool
 	IsDelivered func(manifest.FileID) bool
-
-	// awaitsConfirmation reports an unconfirmed file that has its path, and so has no second link for its next run.
-	awaitsConfirmation bool
 }
 
 // An environment and a remote's names cannot hold NUL.

@@ -2,7 +2,6 @@
 package upload
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -22,7 +21,6 @@ import (
 )
 
 const (
-	provisionalFileName = "notified-unconfirmed"
 	// SaveInterval bounds the notifications that a crash repeats, for files that the hook has left in place.
 	SaveInterval         = time.Second
 	minNotificationRetry = time.Second
@@ -94,11 +92,7 @@ type Notifier struct {
 	changedDuringRun custody.IDSet
 	// hasUnsavedRemoval reports an unsaved result that no repeat can restore, because the hook has removed the file.
 	hasUnsavedRemoval bool
-	// provisional are the files that were announced while unconfirmed. They stay out of notified until
-	// that ends, and are announced again if they are then current.
-	provisional      custody.IDSet
-	savedProvisional idfile.Set
-	archival         archivalProgress
+	archival          archivalProgress
 }
 
 // Status is the state of the hook that an operator monitors.
@@ -157,10 +151,6 @@ func (n *Notifier) Start(workers *sync.WaitGroup) error {
 		return err
 	}
 	n.file, n.notified, n.reported, n.isSaved = file, notified, notified, true
-	if err := n.savedProvisional.OpenFile(n.deliveries.LocateIDFile(provisionalFileName)); err != nil {
-		return err
-	}
-	n.provisional = *n.savedProvisional.Load()
 	if err := errors.Join(n.archival.openSets(n, notified, exists), n.loadUploadCopies()); err != nil {
 		return err
 	}
@@ -173,14 +163,14 @@ func (n *Notifier) saveProgress() (err error) {
 	if n.isSaved {
 		return nil
 	}
-	notified, provisional, hadUnsavedRemoval := n.notified, n.provisional, n.hasUnsavedRemoval
+	notified, hadUnsavedRemoval := n.notified, n.hasUnsavedRemoval
 	archived, exempt := n.archival.archived, n.archival.exempt
 	n.reported, n.isSaved, n.hasUnsavedRemoval = notified, true, false
 	n.archival.reportSets()
 	n.withoutLock(func() {
 		// These come first, because the hook does not run again for a notified file.
 		if err = errors.Join(saveIfChanged(&n.archival.savedArchived, archived), saveIfChanged(&n.archival.savedExempt, exempt)); err == nil {
-			err = cmp.Or(n.file.SaveIDs(notified), saveIfChanged(&n.savedProvisional, provisional))
+			err = n.file.SaveIDs(notified)
 		}
 	})
 	if err != nil {
@@ -197,12 +187,12 @@ func saveIfChanged(saved *idfile.Set, ids custody.IDSet) error {
 }
 
 func (n *Notifier) findPending() custody.IDSet {
-	return n.deliveries.ListDelivered().Subtract(n.notified).Subtract(n.provisional.Intersect(n.deliveries.ListUnconfirmed()))
+	return n.deliveries.ListDelivered().Subtract(n.notified).Subtract(n.deliveries.ListUndecided())
 }
 
 // updateStatus keeps the latest error until nothing is pending.
 func (n *Notifier) updateStatus() {
-	n.archival.shareUploaded(n.notified)
+	n.archival.shareUploaded()
 	status := Status{n.lastErr, int(n.findPending().Len())}
 	if isResolved := n.options.Direct != nil && !n.hasOutage && n.retries.files.IsEmpty() && n.isSaved; status.Err == nil && status.PendingCount > 0 && !isResolved {
 		status.Err = n.GetStatus().Err

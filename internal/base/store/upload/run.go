@@ -44,12 +44,15 @@ func (n *Notifier) withoutLock(operation func()) {
 // attemptFile announces the file and records the result.
 func (r *run) attemptFile(ctx context.Context) {
 	startedAt := time.Now()
-	isUnconfirmed, err := r.notifyFile(ctx)
+	err := r.notifyFile(ctx)
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return
 	case errors.Is(err, ErrUnavailable):
 		r.waitOutOutage(ctx, err)
+		return
+	case errors.Is(err, delivery.ErrUndecided):
+		r.retries.recordSuccess(r.id)
 		return
 	case err != nil:
 		r.retries.recordFailure(r.id, r.retryDelay, time.Since(startedAt))
@@ -60,35 +63,31 @@ func (r *run) attemptFile(ctx context.Context) {
 			r.logger.Warn("delivery hook failed", "file", r.id, "error", err)
 		}
 		return
-	case isUnconfirmed:
-		r.provisional = r.provisional.Union(custody.NewIDSet(r.id))
-	default:
-		r.notified = r.notified.Union(custody.NewIDSet(r.id))
-		r.releaseUploadCopy(r.id)
 	}
+	r.notified = r.notified.Union(custody.NewIDSet(r.id))
+	r.releaseUploadCopy(r.id)
 	r.isSaved, r.hasUnsavedRemoval = false, r.hasUnsavedRemoval || r.hasRemovedFile
 	r.retries.recordSuccess(r.id)
 }
 
-func (r *run) notifyFile(ctx context.Context) (isUnconfirmed bool, err error) {
-	id := r.id
-	err = r.usePinned(func(entry *history.Entry) error {
-		defer func() { r.archival.shareUploaded(r.notified) }()
-		wasUploaded := r.archival.uploadedUnconfirmed.Load().Contains(id)
+func (r *run) notifyFile(ctx context.Context) error {
+	return r.usePinned(func(entry *history.Entry) error {
+		defer r.archival.shareUploaded()
+		if isSettled, err := r.archival.adoptEarlierResult(entry); isSettled || err != nil {
+			return err
+		}
 		if !r.deliveries.HasFile(entry) {
-			return r.archival.recordResult(entry, wasUploaded)
+			return r.archival.recordResult(entry, false)
 		}
 		var location tree.Path
 		var isIntact bool
 		var err error
 		r.withoutLock(func() { location, isIntact, err = r.deliveries.FindDelivered(entry) })
-		if err == nil && wasUploaded && r.deliveries.HasUploadCopy(id) { // The copy is of use only for a run as current.
-			var isCurrent bool
-			if isCurrent, isUnconfirmed, err = r.deliveries.CheckCurrent(entry, location); err == nil && !isCurrent {
-				return r.archival.recordResult(entry, !isUnconfirmed)
-			}
-		}
 		if err != nil {
+			return err
+		}
+		notification := Notification{Entry: entry}
+		if notification.IsCurrent, err = r.deliveries.CheckCurrent(entry, location); err != nil {
 			return err
 		}
 		defer r.monitor.StopWatch()
@@ -97,40 +96,21 @@ func (r *run) notifyFile(ctx context.Context) (isUnconfirmed bool, err error) {
 			return err
 		}
 		if !isIntact {
-			r.logger.Warn("delivery hook skipped, because the file was changed after its delivery", "file", id, "destination", location.String())
-			if wasUploaded && r.deliveries.IsStub(entry, location.String()) { // Only a resend can supply the run as current.
-				if isCurrent, isUndecided, err := r.deliveries.CheckCurrent(entry, location); isCurrent || isUndecided || err != nil {
-					return err
-				}
-			}
-			return r.archival.recordResult(entry, wasUploaded)
+			r.logger.Warn("delivery hook skipped, because the file was changed after its delivery", "file", r.id, "destination", location.String())
+			return r.archival.recordResult(entry, false)
 		}
-		notification := Notification{Entry: entry, Destination: source, IsMissing: stamp == vfs.Stamp{}}
-		notification.IsCurrent, isUnconfirmed, err = r.deliveries.CheckCurrent(entry, location)
-		if err != nil {
-			return err
-		} else if !notification.IsCurrent && r.provisional.Contains(id) && (wasUploaded || notification.IsMissing) {
-			return r.archival.recordResult(entry, wasUploaded && !isUnconfirmed)
-		}
-		notification.awaitsConfirmation = isUnconfirmed && entry.Outcome == history.Delivered
+		notification.Destination, notification.IsMissing = source, stamp == vfs.Stamp{}
 		if err := r.uploadFile(ctx, notification, location.String(), stamp); errors.Is(err, ErrNotIntact) {
-			r.logger.Warn("upload skipped, because the file was changed after its delivery", "file", id, "destination", source)
+			r.logger.Warn("upload skipped, because the file was changed after its delivery", "file", r.id, "destination", source)
 			return r.archival.recordResult(entry, false)
 		} else if err != nil {
 			return err
 		}
-		if notification.IsMissing {
-			return r.archival.recordResult(entry, false)
-		}
-		if isUnconfirmed {
-			return r.archival.uploadedUnconfirmed.AddIDs(custody.NewIDSet(id))
-		}
-		if err := r.archival.recordResult(entry, true); err != nil || source != location.String() {
+		if err := r.archival.recordResult(entry, !notification.IsMissing); err != nil || notification.IsMissing || source != location.String() {
 			return err
 		}
 		return r.removeArchived(entry, source, stamp)
 	})
-	return isUnconfirmed, err
 }
 
 // usePinned frees mutex while it waits for a batch of deliveries.
@@ -168,9 +148,6 @@ func (r *run) uploadFile(ctx context.Context, file Notification, location string
 	}
 	original := r.prepareUploadCopy(file)
 	defer func() { r.reviewUploadCopy(ctx, file, location, original, err) }()
-	if original != nil && r.requiresUploadCopy(file) {
-		return errNoUploadCopy
-	}
 	r.deliveries.MarkUploading(file.ID, !file.IsMissing)
 	if r.withoutLock(func() { err = r.options.Notify(ctx, file) }); err != nil || file.IsMissing {
 		return err

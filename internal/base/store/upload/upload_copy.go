@@ -34,8 +34,6 @@ const (
 // A shell whose child is killed exits with the number of the signal plus signalStatusOffset.
 const signalStatusOffset = 128
 
-var errNoUploadCopy = errors.New("the file waits for its confirmation, because the hook may overwrite its only copy with a stub")
-
 // uploadCopyState belongs to the notifier.
 type uploadCopyState struct {
 	// hasKeptFile and hasRemovedFile describe the runs since the start.
@@ -145,17 +143,12 @@ func (n *Notifier) prepareUploadCopy(file Notification) vfs.File {
 	if err != nil {
 		return nil
 	}
-	isUseful := n.requiresUploadCopy(file) || c.failedBytes < maxFailedBytes && (!c.hasKeptFile || c.hasRemovedFile)
+	isUseful := c.failedBytes < maxFailedBytes && (!c.hasKeptFile || c.hasRemovedFile)
 	if isUseful && n.tryUploadCopy(file.Entry, basis.Reader{Context: n.lifetime, Source: original}, uploadCopySpaceFactor) {
 		_ = original.Close()
 		return nil
 	}
 	return original
-}
-
-// requiresUploadCopy reports whether a stub could overwrite both links of file.
-func (n *Notifier) requiresUploadCopy(file Notification) bool {
-	return file.Outcome == history.Unconfirmed && n.deliveries.HasStubs() && (!n.copies.hasKeptFile || n.copies.hasRemovedFile)
 }
 
 // tryUploadCopy saves a copy of entry if the free space is spaceFactor times its size, and reports its success.
@@ -183,7 +176,7 @@ func isInterruption(ctx context.Context, runErr error) bool {
 }
 
 // reviewUploadCopy follows a run with the result runErr, and closes original, the result of prepareUploadCopy.
-// It keeps or makes a copy for the retries of an interrupted run, and for the run that follows a confirmation.
+// It keeps or makes a copy for the retries of an interrupted run.
 func (n *Notifier) reviewUploadCopy(ctx context.Context, file Notification, location string, original vfs.File, runErr error) {
 	c := &n.copies
 	if original != nil {
@@ -195,16 +188,8 @@ func (n *Notifier) reviewUploadCopy(ctx context.Context, file Notification, loca
 	isKept, checkErr := n.tree.HasContent(location, file.Entry, false)
 	c.hasKeptFile = c.hasKeptFile || runErr == nil && isKept
 	c.hasRemovedFile = c.hasRemovedFile || !isKept && !file.IsMissing
-	needsRepeat := isInterruption(ctx, runErr)
-	if runErr == nil && file.awaitsConfirmation {
-		availableBytes := n.options.GetAvailableBytes() // The confirmation may be a resend, which needs room.
-		needsRepeat = file.SizeBytes <= availableBytes/uploadCopySpaceFactor
-	}
-	if file.Outcome == history.Unconfirmed && !isKept && !n.deliveries.HasUnconfirmedLink(file.Entry) { // A write changes both links.
-		return
-	}
 	switch {
-	case isKept || errors.Is(runErr, delivery.ErrChanged) || file.Destination == location && !needsRepeat:
+	case isKept || errors.Is(runErr, delivery.ErrChanged) || file.Destination == location && !isInterruption(ctx, runErr):
 		n.releaseUploadCopy(file.ID)
 	case file.Destination == location && !file.IsMissing:
 		n.deliveries.RecordInterruptedStub(file.Entry, location)

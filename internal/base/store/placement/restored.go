@@ -1,0 +1,84 @@
+package placement
+
+import (
+	"slices"
+
+	"courier/internal/storage/history"
+	"courier/internal/storage/history/export"
+)
+
+// An open row is a version that its station had offered, and that has neither an ack nor an entry. An earlier base may have
+// given it its path. See journal/restore-by-import.md.
+
+// isUncertain reports whether an earlier base may have delivered a later version that the history lacks.
+func (in Input) isUncertain() bool {
+	return !in.KnowsLaterVersions(in.Candidate) || !in.Accepted.Contains(in.Candidate.ID) && slices.ContainsFunc(in.OpenRows, func(row *history.Entry) bool {
+		return row.ContentKey() != in.Candidate.ContentKey() && in.Order.IsNewer(row, in.Candidate)
+	})
+}
+
+// MustWait reports whether the history leaves open if the candidate is a repeat, or the newest version. [Decide] returns [Wait] only then.
+func (in Input) MustWait() bool {
+	return in.HasHeldCopy && !in.IsRequested || in.awaitsRunOrder() || !in.isSuperseded() && in.isUncertain()
+}
+
+// listLatestCopies returns in.Latest and its duplicates, each of which is the same version at another position.
+func (in Input) listLatestCopies() []*history.Entry {
+	copies := []*history.Entry{in.Latest}
+	for _, other := range in.Competitors {
+		if other.Outcome == history.Duplicate && other.ContentKey() == in.Latest.ContentKey() {
+			copies = append(copies, other)
+		}
+	}
+	return copies
+}
+
+// isFollowedByRow reports whether an open row with another content follows recorded, and does not follow in.Candidate.
+func (in Input) isFollowedByRow(recorded *history.Entry) bool {
+	return slices.ContainsFunc(in.OpenRows, func(row *history.Entry) bool {
+		isBetween := in.Order.IsNewer(row, recorded) && (in.Candidate.ID == in.Latest.ID || !in.Order.IsNewer(row, in.Candidate))
+		return isBetween && row.ContentKey() != recorded.ContentKey()
+	})
+}
+
+// MayHaveReplacedLatest reports whether an earlier base may have delivered another content between in.Latest and the
+// candidate, or after in.Latest if that is the candidate.
+func (in Input) MayHaveReplacedLatest() bool {
+	return in.Latest != nil && !slices.ContainsFunc(in.listLatestCopies(), func(recorded *history.Entry) bool {
+		return in.KnowsLaterVersions(recorded) && (in.Accepted.Contains(recorded.ID) || !in.isFollowedByRow(recorded))
+	})
+}
+
+// HasSignOfReplacement is [Input.MayHaveReplacedLatest] without the mere possibility of a delivery that has left no trace.
+func (in Input) HasSignOfReplacement() bool {
+	waived := *in.Knowledge
+	waived.IsExportRequired = false
+	in.Knowledge = &waived
+	return in.MayHaveReplacedLatest()
+}
+
+// KnowsEveryOccupant returns [Input.IsPathRecorded]. It relies on no confirmation by the operator. The hook of an
+// imported delivery may have left a stub that the base does not know.
+func (in Input) KnowsEveryOccupant() bool {
+	followsLatest := func(row *history.Entry) bool { return in.Latest == nil || in.Order.IsNewer(row, in.Latest) }
+	if slices.ContainsFunc(in.OpenRows, followsLatest) || slices.ContainsFunc(in.Competitors, func(other *history.Entry) bool { return other.IsImported }) {
+		return false
+	}
+	return in.knowsAllVersions() || in.Latest != nil && in.provesLaterVersions(in.Latest) &&
+		(in.followsAnswer(in.Latest.ID) || slices.ContainsFunc(in.Exports, func(e export.Summary) bool { return e.Vouched.Contains(in.Latest.ID) }))
+}
+
+// ClassifyImport returns the outcome of a candidate that an earlier base has delivered. mayBeDuplicate reports that the
+// output tree has no sign of its delivery, and that no hook awaits it. Any other outcome makes the base look for its file.
+func ClassifyImport(in Input, mayBeDuplicate bool) history.Outcome {
+	mayBeDuplicate = mayBeDuplicate && !in.Candidate.IsResend()
+	isSuperseded := in.isSuperseded()
+	switch {
+	case mayBeDuplicate && (isSuperseded && len(in.Copies) > 0 || in.repeatsLatest() && !in.IsLatestDisplaced):
+		return history.Duplicate
+	case isSuperseded:
+		return history.Late
+	default:
+		return history.Delivered
+	}
+}

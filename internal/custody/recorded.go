@@ -1,0 +1,67 @@
+package custody
+
+import (
+	"slices"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
+)
+
+// Recorded names versions of one station that the base of a takeover has in its history, and of which it needs no row.
+// A station that lacks this fact exports more rows.
+type Recorded struct {
+	Takeover TakeoverID
+	Files    IDSet
+}
+
+// Kind implements [Body].
+func (*Recorded) Kind() Kind { return KindRecorded }
+
+// IsAuthorized implements [Body].
+func (*Recorded) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool { return role == fleet.RoleBase }
+
+func (r *Recorded) implies(other Body) bool {
+	recorded, ok := other.(*Recorded)
+	return ok && r.Takeover.isLaterThan(recorded.Takeover)
+}
+
+func (r *Recorded) appendTo(b []byte) []byte {
+	return appendLeadingIDs(AppendTakeoverID(b, r.Takeover), r.Files)
+}
+
+func readRecorded(d *wire.Decoder) Body { return &Recorded{ReadTakeoverID(d), ReadIDSet(d)} }
+
+// PublishRecorded states files for each of their stations that has no statement for takeover yet.
+func (l *Ledger) PublishRecorded(takeover TakeoverID, files IDSet) {
+	for _, station := range files.ListStations() {
+		if l.GetRecorded(takeover, station).IsEmpty() {
+			l.Merge(NewFact(l.self.id, &Recorded{takeover, files.SelectStation(station)}, l.signer))
+		}
+	}
+}
+
+// GetRecorded returns [Recorded.Files], which is empty without such a fact.
+func (l *Ledger) GetRecorded(takeover TakeoverID, station fleet.NodeID) IDSet {
+	facts := l.listFactsAbout(KindRecorded, station)
+	if index := slices.IndexFunc(facts, func(fact *Record) bool { return fact.Body.(*Recorded).Takeover == takeover }); index >= 0 {
+		return facts[index].Body.(*Recorded).Files
+	}
+	return IDSet{}
+}
+
+// ListHeldExports returns the unsettled payloads with rows of station that another node has pieces of.
+func (l *Ledger) ListHeldExports(station fleet.NodeID) (ids []manifest.FileID) {
+	ids = slices.Collect(findBaseRequest[StagedFiles](l, station).Files.SelectStation(station).All())
+	for chunk, holders := range l.holders {
+		if first := chunk.FileID(0); first.Station != station || !first.IsExport() {
+			continue
+		}
+		for _, record := range holders {
+			for holding := range record.Body.(*Holdings).All() {
+				ids = append(ids, chunk.FileID(holding.Offset))
+			}
+		}
+	}
+	return slices.DeleteFunc(ids, func(id manifest.FileID) bool { return !id.IsExport() || l.IsSettled(id) })
+}
