@@ -22,6 +22,7 @@ import disks
 import fast_link
 import first_copy
 import mix
+import overload
 import peak_memory
 import peers
 import phases
@@ -40,6 +41,7 @@ BENCHMARKS = [
     fast_link,
     first_copy,
     mix,
+    overload,
     peak_memory,
     peers,
     phases,

@@ -25,7 +25,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--duration-s", type=float, default=40)
 
 
-def run_windows(args: argparse.Namespace, station: Node, relays: list[Node]) -> list[int]:
+def run_windows(args: argparse.Namespace, station: Node, relays: list[Node], dials_relays: bool = False) -> list[int]:
     """Returns the payload of each contact."""
     connected: list[Node] = []
     contact_bytes, start_time = [], time.monotonic()
@@ -38,7 +38,10 @@ def run_windows(args: argparse.Namespace, station: Node, relays: list[Node]) -> 
             leaving = connected.pop(0)
             contact_bytes.append(sum(contact["received_payload_bytes"] for contact in leaving.get_contacts()))
             leaving.call_api("disconnect", station.name)
-        relay.connect_to(station)
+        if dials_relays:
+            station.connect_to(relay)
+        else:
+            relay.connect_to(station)
         connected.append(relay)
     return contact_bytes
 

@@ -368,7 +368,7 @@ func (c *Contact) updatePeer() {
 		if !c.deferRound(time.Now()) && c.isRoundDue() {
 			urgent, other = s.Ledger.ListMissing(c.peerSummary)
 		}
-		c.replanIfUrgent(s)
+		c.replanIfOvertaken(s)
 		c.inviteDeferredOffers()
 		needsCapacity = c.plan.TakeRetry() || isFirst
 		c.hasConflict = c.plan.HasConflict()

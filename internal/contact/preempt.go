@@ -15,9 +15,14 @@ const maxUrgentWait = time.Second
 // errPreempted ends the reading of a request that gives way to an urgent one.
 var errPreempted = errors.New("preempted by an urgent file")
 
-// replanIfUrgent returns the planned transfer to the scheduler if an urgent file may now precede it.
-func (c *Contact) replanIfUrgent(s *node.State) {
-	if next := c.sender.next; next != nil && !next.isUrgent && next.urgentCount != s.Scheduler.CountUrgentArrivals() {
+// replanIfOvertaken returns the planned transfer to the scheduler if another file may now precede it: an urgent one, or any
+// new one while later copies wait for the acceptances.
+func (c *Contact) replanIfOvertaken(s *node.State) {
+	next := c.sender.next
+	if next == nil || next.isUrgent {
+		return
+	}
+	if next.urgentCount != s.Scheduler.CountUrgentArrivals() || s.Scheduler.Turns().IsSuspended() && !next.transfer.IsPrimary {
 		c.plan.WithdrawTransfer(next.transfer)
 		c.turn.unofferedBytes.Add(-countOfferedBytes(next.transfer))
 		c.sender.next = nil

@@ -3,6 +3,7 @@ package station
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -52,25 +53,23 @@ func (s *Service) getRecodingConditions() (conditions store.RecodingConditions) 
 		conditions.BaseIntakeRate = measureMeanRate(baseVisits)
 		conditions.BaseDecodingRate = state.Ledger.GetHealth(state.Scheduler.BaseID()).GetDecodingRate()
 		if conditions.IsConnected = state.Scheduler.HasContacts(); conditions.IsConnected {
-			firstRate, lastRate := measureLinkRate(state.Scheduler.Visits()), measureLinkRate(baseVisits)
+			firstRate, lastRate := measureLinkRate(state.Scheduler.Visits())*float64(state.Scheduler.CountContacts()), measureLinkRate(baseVisits)
 			conditions.SlowestRate = min(cmp.Or(firstRate, lastRate), cmp.Or(lastRate, firstRate))
 		}
 	})
 	return conditions
 }
 
-// measureLinkRate returns the bytes per second of the visits that ended during a transfer, or 0. The link was idle in the others.
-func measureLinkRate(visits []custody.Visit) float64 {
-	var linkBytes, seconds float64
-	for _, visit := range visits {
-		if visit.IsCut {
-			linkBytes, seconds = linkBytes+float64(visit.LinkBytes), seconds+float64(visit.DurationSeconds)
-		}
-	}
-	if seconds == 0 {
+// measureLinkRate returns the bytes per second of the fastest visit, because a node's own disk may have slowed the others. It
+// returns 0 unless a visit has ended during a transfer, since every link may otherwise have been idle.
+func measureLinkRate(visits []custody.Visit) (rate float64) {
+	if !slices.ContainsFunc(visits, func(visit custody.Visit) bool { return visit.IsCut }) {
 		return 0
 	}
-	return linkBytes / seconds
+	for _, visit := range visits {
+		rate = max(rate, float64(visit.LinkBytes)/float64(max(visit.DurationSeconds, 1)))
+	}
+	return rate
 }
 
 // measureMeanRate returns the bytes per second of visits, including the time between them. A single visit says little about

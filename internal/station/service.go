@@ -166,6 +166,7 @@ func (s *Service) Run(ctx context.Context) {
 	group.Go(func() { s.runBundling(ctx) })
 	group.Go(func() { s.runExports(ctx) })
 	group.Go(func() { s.store.RunImprovements(ctx) })
+	group.Go(func() { s.runPrecedence(ctx) })
 	group.Go(func() { s.runDeltaReviews(ctx) })
 	group.Go(func() { s.runStallReviews(ctx) })
 	group.Go(func() { repeatEverySecond(ctx, func() { s.attemptResends(ctx) }) })

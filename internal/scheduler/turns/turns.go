@@ -124,6 +124,7 @@ type Arbiter struct {
 	// members is in the order of arrival, and sorted in the order of the latest assignment.
 	members, sorted, selected []*Member
 	load                      load
+	isSuspended               bool
 }
 
 // load summarizes an assignment.
@@ -156,6 +157,13 @@ func (a *Arbiter) Leave(m *Member) {
 	a.members = slices.DeleteFunc(a.members, func(other *Member) bool { return other == m })
 	a.prober.setMemberCount(len(a.members))
 }
+
+// SuspendSecondary stops all secondary transfers as a peer's [Turn.PeerMustYield] does, for work of the node itself. The next
+// [Arbiter.Update] applies it.
+func (a *Arbiter) SuspendSecondary(isSuspended bool) { a.isSuspended = isSuspended }
+
+// IsSuspended returns the argument of [Arbiter.SuspendSecondary].
+func (a *Arbiter) IsSuspended() bool { return a.isSuspended }
 
 // Update measures the throughput and assigns the turns. now is monotonic. It reports whether contacts compete, in
 // which case the caller repeats it after [UpdateInterval].
@@ -220,11 +228,12 @@ func (a *Arbiter) selectMembers(isSelected func(*Member) bool) []*Member {
 func (a *Arbiter) assignTurns(s setting) {
 	a.sortMembers()
 	a.load = load{}
-	mustYield := false
+	isYielding := false
 	for _, m := range a.sorted {
-		m.primary, m.secondary, mustYield = admissionNone, admissionNone, mustYield || m.mustYield
+		m.primary, m.secondary, isYielding = admissionNone, admissionNone, isYielding || m.mustYield
 		a.load.primarySlots += countSlots(m.demand.PrimaryBytes)
 	}
+	mustYield := isYielding || a.isSuspended
 	candidates := a.selectMembers(func(m *Member) bool { return !m.isOnTrial })
 	a.load.runningSlots = fillSlots(candidates, admissionRegular, float64(s.slotCount), mustYield)
 	if s.trialSlotCount > 0 {
@@ -253,7 +262,7 @@ func (a *Arbiter) assignTurns(s setting) {
 			MayStartSecondary: m.secondary != admissionNone,
 			MustAbort:         m.getAdmission() == admissionNone && m.demand.PrimaryBytes == 0 && (hasPrimary || mustYield),
 			PeerMustYield:     s.arePeersYielding && hasPrimary && a.load.demandCount > 1,
-			IsYielding:        mustYield,
+			IsYielding:        isYielding,
 		}
 		if turn != m.turn {
 			m.turn = turn

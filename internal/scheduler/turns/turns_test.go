@@ -146,3 +146,19 @@ func TestSmallDemandIsNotRefusedByATurnThatNoUpdateWillChange(t *testing.T) {
 		t.Errorf("turn = %+v, expected one that permits the transfer", member.GetTurn())
 	}
 }
+
+func TestSuspensionStopsOnlySecondaryTransfers(t *testing.T) {
+	arbiter := turns.New(turns.Options{MinSlotCount: 2})
+	first := arbiter.Join(func() turns.Demand { return turns.Demand{PrimaryBytes: turns.SlotBytes} }, func() {})
+	later := arbiter.Join(func() turns.Demand {
+		return turns.Demand{SecondaryBytes: turns.SlotBytes, StartedSecondaryBytes: turns.SlotBytes}
+	}, func() {})
+	for _, isSuspended := range []bool{true, false} {
+		arbiter.SuspendSecondary(isSuspended)
+		arbiter.Update(0)
+		expected := turns.Turn{MayStartPrimary: true, MayStartSecondary: !isSuspended, MustAbort: isSuspended}
+		if !first.GetTurn().MayStartPrimary || later.GetTurn() != expected {
+			t.Errorf("isSuspended = %t: turns %+v and %+v, expected the second to be %+v", isSuspended, first.GetTurn(), later.GetTurn(), expected)
+		}
+	}
+}

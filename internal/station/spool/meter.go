@@ -19,6 +19,7 @@ type WriteMeter struct {
 	updatedAt   time.Time
 	busyTime    time.Duration
 	sizeBytes   int64
+	totalTime   time.Duration // busyTime without its decay
 }
 
 // GetRate returns the bytes per second in which any write was in progress, or 0.
@@ -31,13 +32,21 @@ func (m *WriteMeter) GetRate() float64 {
 	return float64(m.sizeBytes) / m.busyTime.Seconds()
 }
 
+// GetBusyTime returns for how long any write has been in progress.
+func (m *WriteMeter) GetBusyTime() time.Duration {
+	m.update(0, 0)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.totalTime
+}
+
 // update adds countChange to the writes in progress, of which those that have ended wrote sizeBytes.
 func (m *WriteMeter) update(countChange, sizeBytes int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
 	if m.activeCount > 0 {
-		m.busyTime += now.Sub(m.updatedAt)
+		m.busyTime, m.totalTime = m.busyTime+now.Sub(m.updatedAt), m.totalTime+now.Sub(m.updatedAt)
 	}
 	m.updatedAt, m.activeCount = now, m.activeCount+countChange
 	if m.sizeBytes += int64(sizeBytes); m.sizeBytes >= 2*halfLifeBytes {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"io"
+	"time"
 
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
@@ -124,4 +125,9 @@ func (s *Station) getModels() effort.Models {
 		return effort.Models{}
 	}
 	return s.options.GetRecodingConditions().getModels()
+}
+
+// GetWriteLoad returns the arguments of [effort.Precedence.Update].
+func (s *Station) GetWriteLoad() (writeTime time.Duration, isAccepting bool) {
+	return s.spoolDirectory.Meter.GetBusyTime(), s.improvements.IsPaused()
 }

@@ -107,6 +107,13 @@ func (b *Backlog) Pause() (resume func()) {
 	}
 }
 
+// IsPaused reports whether a call of [Backlog.Pause] is in effect.
+func (b *Backlog) IsPaused() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.pauseCount > 0
+}
+
 // IsRunning reports whether an improvement is in progress.
 func (b *Backlog) IsRunning() bool {
 	b.mutex.Lock()

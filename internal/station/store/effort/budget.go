@@ -77,7 +77,8 @@ func (b *Budget) Spend(method Method, sizeBytes int64, links Links, mayDefer boo
 	properties, limit := methodProperties[method], scarceShare
 	isLinkSlow := links.IsConnected && links.SlowestRate > 0 && links.SlowestRate < properties.breakEvenRate*float64(b.coderCount)
 	// Coders that outrun the disk speed an acceptance up, and an improvement would use the disk twice more.
-	isDiskSlow := links.DiskRate > 0 && links.DiskRate*properties.costPerByte.Seconds() < float64(b.coderCount)
+	// Beside a contact that is unknown: its reads slow the writes, and its buffers displace coders.
+	isDiskSlow := !links.IsConnected && links.DiskRate > 0 && links.DiskRate*properties.costPerByte.Seconds() < float64(b.coderCount)
 	if isLinkSlow || isDiskSlow {
 		return func(int64) {}, true
 	}

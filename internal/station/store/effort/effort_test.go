@@ -29,6 +29,7 @@ func TestBudgetLimitsABurst(t *testing.T) {
 		"parked relay":                    {method: Recoding, links: Links{IsConnected: true, ContactAge: time.Hour}, expectedCount: 1600},
 		"hard disk":                       {links: Links{DiskRate: 80e6}, expectedCount: fileCount},
 		"hard disk that outruns recoding": {method: Recoding, links: Links{DiskRate: 80e6}, expectedCount: 6},
+		"hard disk beside a contact":      {links: Links{IsConnected: true, DiskRate: 80e6}, expectedCount: 50},
 		"flash disk":                      {links: Links{DiskRate: 400e6}, expectedCount: 50},
 		"slow leg":                        {links: Links{IsConnected: true, SlowestRate: 2e6}, expectedCount: fileCount},
 		"slow leg, but no contact":        {links: Links{SlowestRate: 2e6}, expectedCount: 50},
@@ -226,5 +227,29 @@ func TestLightModelPrecedesTheFullOneWhenTimeIsShort(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestAcceptanceHasPrecedenceWhileItIsShortOfTheDisk(t *testing.T) {
+	// A character is one second: W accepts and waits for the disk, a accepts, i writes an improvement, and a dot is idle.
+	for samples, expected := range map[string]string{
+		".W.W.aaaa":       ".........",
+		".iiii":           ".....",
+		".WWW.W..WW":      "..xxxxx..x",
+		".WWaaaaaaaaaaaa": "..xxxxxxxxxx...",
+	} {
+		var precedence Precedence
+		var writeTime time.Duration
+		var actual []byte
+		for second, sample := range samples {
+			if sample == 'W' || sample == 'i' {
+				writeTime += 900 * time.Millisecond
+			}
+			hasPrecedence := precedence.Update(time.Unix(int64(second), 0), writeTime, sample == 'W' || sample == 'a')
+			actual = append(actual, map[bool]byte{true: 'x', false: '.'}[hasPrecedence])
+		}
+		if string(actual) != expected {
+			t.Errorf("%s gives precedence at %s, expected %s", samples, actual, expected)
+		}
 	}
 }
