@@ -17,7 +17,8 @@ import (
 type simulationFlags struct {
 	runner                   compare.Runner
 	load, scale, offeredDays float64
-	mergeBelow, hourlyLink   config.Size
+	mergeBelow               config.Size
+	hourlyLink, vehicleLink  config.Size
 	deadline                 config.Duration
 	isJSON                   bool
 	operations               operationsFlags
@@ -30,6 +31,7 @@ func (f *simulationFlags) addTo(command *cobra.Command) {
 	flags.Float64Var(&f.offeredDays, "offered-days", 0, "offer only the files of the first `N` days")
 	flags.Var(&f.mergeBelow, "merge-below", "merge files smaller than this, for a faster approximate run")
 	flags.Var(&f.hourlyLink, "hourly-link", "give each station a metered link to the base, dialed hourly, with this budget a day and no files")
+	flags.Var(&f.vehicleLink, "vehicle-link", "give each vehicle such a link, with this budget a day")
 	flags.Var(&f.deadline, "deadline", "find the sustained load: the largest --load with a byte_p99 within this time")
 	flags.Uint64Var(&f.runner.Seed, "seed", 1, "seed the nodes' random choices with `N`")
 	flags.BoolVar(&f.runner.ResetRelayClocks, "reset-relay-clocks", false, "set each relay's clock to 1970 between contacts")
@@ -67,7 +69,7 @@ func (f *simulationFlags) loadScenario(source scorecard.Source) (*scenario.Scena
 	if err := s.CheckFactor("--load times --scale", f.load*f.scale); err != nil {
 		return nil, usageError{err}
 	}
-	return s.MergeSmallFiles(int64(f.mergeBelow)).MultiplyLoad(f.load).Scale(f.scale).AddHourlyLinks(int64(f.hourlyLink)), nil
+	return s.MergeSmallFiles(int64(f.mergeBelow)).MultiplyLoad(f.load).Scale(f.scale).AddHourlyLinks(int64(f.hourlyLink), int64(f.vehicleLink)), nil
 }
 
 func newDirectorySource(directory string) scorecard.Source {

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -21,19 +22,31 @@ func sortMeteredContacts(contacts []MeteredContact) {
 }
 
 // AddHourlyLinks returns a scenario in which every station dials the base once an hour, over a satellite link that carries no
-// file and at most bytesPerDay. It returns s if bytesPerDay is 0.
-func (s *Scenario) AddHourlyLinks(bytesPerDay int64) *Scenario {
+// file and at most stationBytesPerDay. Vehicles do the same from their first contact, each at its own minute. A budget of 0 adds no link.
+func (s *Scenario) AddHourlyLinks(stationBytesPerDay, vehicleBytesPerDay int64) *Scenario {
 	const durationSeconds, mbitPerSecond, rttMilliseconds = 5 * Minute, 0.35, 1500
-	if bytesPerDay == 0 {
+	if stationBytesPerDay == 0 && vehicleBytesPerDay == 0 {
 		return s
 	}
-	changed, base := *s, s.BaseIndex()
+	changed, base, endSeconds := *s, s.BaseIndex(), s.EndSeconds()
 	changed.MeteredContacts = slices.Clone(s.MeteredContacts)
-	for seconds, endSeconds := 0.0, s.EndSeconds(); seconds+durationSeconds <= endSeconds; seconds += Hour {
-		for station, node := range s.Nodes {
-			if node.Role == RoleStation {
-				contact := Contact{seconds, seconds + durationSeconds, station, base, mbitPerSecond, rttMilliseconds, 0}
-				changed.MeteredContacts = append(changed.MeteredContacts, MeteredContact{contact, PriorityNone, max(bytesPerDay/24, 1)})
+	addLink := func(node int, seconds float64, bytesPerDay int64) {
+		for ; bytesPerDay > 0 && seconds+durationSeconds <= endSeconds; seconds += Hour {
+			contact := Contact{seconds, seconds + durationSeconds, node, base, mbitPerSecond, rttMilliseconds, 0}
+			changed.MeteredContacts = append(changed.MeteredContacts, MeteredContact{contact, PriorityNone, max(bytesPerDay/24, 1)})
+		}
+	}
+	for index, node := range s.Nodes {
+		if node.Role == RoleStation {
+			addLink(index, 0, stationBytesPerDay)
+		}
+	}
+	hasLink := make([]bool, len(s.Nodes))
+	for _, c := range s.Contacts {
+		for _, node := range c.Pair() {
+			if !hasLink[node] && s.Nodes[node].IsVehicle() {
+				hasLink[node] = true
+				addLink(node, math.Ceil(c.StartSeconds/Hour)*Hour+float64(node%60)*Minute, vehicleBytesPerDay)
 			}
 		}
 	}

@@ -59,6 +59,10 @@ func (sim *simulation) beginContact(scheduled *scenario.Contact) {
 	contact := sim.options.DelayContact(sim.scenario, *scheduled, a.lateness.GetSeconds(scheduled.StartSeconds), b.lateness.GetSeconds(scheduled.StartSeconds))
 	contact.StartSeconds = max(contact.StartSeconds, a.getSeconds())
 	previous := slices.IndexFunc(a.links, func(l *link) bool { return l.Pair() == contact.Pair() })
+	if previous >= 0 && a.links[previous].meter != nil { // A daemon prefers the contact without a limit.
+		a.links[previous].cut()
+		previous = -1
+	}
 	if previous >= 0 {
 		contact.StartSeconds = max(contact.StartSeconds, a.links[previous].EndSeconds)
 	}

@@ -108,7 +108,7 @@ func (sim *simulation) openLink(contact *scenario.Contact, meter *meter) {
 	}
 	l.exchangeHellos()
 	for i, e := range l.listEnds() {
-		if e.links = append(e.links, l); len(e.links) == 1 {
+		if e.links = append(e.links, l); !e.scheduler.HasContacts() {
 			e.linkedSinceSeconds = a.getSeconds()
 		}
 		e.contact = e.scheduler.AcceptHello(e.clock, scheduler.Peer{ID: e.peer.id, Role: e.peer.role, Kind: e.peer.Kind, Limit: meter.getLimit()}, clocks[1-i], e.getUsage())
@@ -243,7 +243,7 @@ func (l *link) cut() {
 		e.contact.LeaveTurns()
 		e.contact.End(e.getTime(), l.linkBytes)
 		e.links = slices.DeleteFunc(e.links, func(other *link) bool { return other == l })
-		if e.IsVehicle() && len(e.links) == 0 {
+		if e.IsVehicle() && l.meter == nil && !e.scheduler.HasContacts() {
 			e.counters.VehicleContactSeconds += l.getSeconds() - e.linkedSinceSeconds
 		}
 		e.assignTurns()

@@ -2,6 +2,7 @@ package simulator_test
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"courier/internal/evaluation/scenario"
@@ -68,5 +69,22 @@ func TestMeteredLinkCarriesFilesBehindABacklog(t *testing.T) {
 				t.Errorf("%d files arrived over the link, expected %d", result.DeliveredFiles, test.expectedCount)
 			}
 		})
+	}
+}
+
+func TestVehicleLinkNeitherDelaysACallAtTheBaseNorEarnsCredit(t *testing.T) {
+	s := scenariotest.NewBuilder().AddFile(0, 10).AddContact(0, 100, "station", "truck").AddContact(3*scenario.Hour+300, 100, "truck", "base").
+		AddContact(5*scenario.Hour, 100, "station", "truck").Build()
+	linked := s.AddHourlyLinks(0, 10e6)
+	call := s.Contacts[1]
+	if !slices.ContainsFunc(linked.MeteredContacts, func(c scenario.MeteredContact) bool {
+		return c.StartSeconds < call.StartSeconds && c.EndSeconds > call.EndSeconds
+	}) {
+		t.Fatalf("none of the links %+v covers the call at the base", linked.MeteredContacts)
+	}
+	result := runOperations(t, linked, scenario.Operations{})
+	checkLatency(t, result.ByteP99, call.StartSeconds+10)
+	if result.MeteredBytes == 0 || result.VehicleContactSeconds > 300 {
+		t.Errorf("the link carried %d bytes and the truck had %g s of contacts, expected some bytes and at most 300 s", result.MeteredBytes, result.VehicleContactSeconds)
 	}
 }
