@@ -24,11 +24,11 @@ const (
 
 const (
 	// A transfer with the quantized rank freeStayRank may use all credit. Each halving of the rank reserves reserveSeconds.
-	freeStayRank   = 0
-	reserveSeconds = 120
-	// minDeliveryRank is the least value of a transfer to the base, whose rank is only an order by age.
-	minDeliveryRank = -2
-	maxDeliveryRank = 40
+	freeStayRank   = -1
+	reserveSeconds = 280
+	// The rank of a transfer to the base is an age in hours. That of 8 hours is worth a gain of freeStayRank, and
+	// a file below one hour counts as that old.
+	deliveryRankOffset = freeStayRank - 3
 )
 
 // IsFixed reports whether a vehicle can prolong its contact with the peer by staying.
@@ -69,7 +69,7 @@ func (c *Contact) getPendingRank() int32 {
 		rank = max(rank, c.ownRank)
 	}
 	if c.peer.Role == fleet.RoleBase && rank != NoRank {
-		return min(max(rank, minDeliveryRank), maxDeliveryRank)
+		return max(rank, 0) + deliveryRankOffset
 	}
 	return rank
 }

@@ -31,8 +31,9 @@ type valuation struct {
 	peerIndexes piece.IndexSet
 	// shortfall is that of the fragments and peerIndexes.
 	shortfall forecast.Curve
-	// firstCopyGain and outageRisk are zero at a relay.
-	firstCopyGain, outageRisk float32
+	// firstCopyGain, outageRisk and resendRisk are zero at a relay. resendRisk is the probability that no relay
+	// delivers the cohort by the last horizon.
+	firstCopyGain, outageRisk, resendRisk float32
 }
 
 // holderQueue is the work that falls to one node.
@@ -158,11 +159,13 @@ func (v *valuation) selectCohort(c *cohort) {
 			v.wholeRisk[k] *= 1 - arrival[k]
 		}
 	}
-	if v.model.Nodes[v.self].Role == fleet.RoleStation {
-		v.firstCopyGain = v.computeFirstCopyGain()
-		v.outageRisk = v.computeOutageRisk()
-	}
 	v.shortfall = v.fragments.computeShortfall(c.missingCount, v.peerIndexes, &v.peerArrival)
+	if v.model.Nodes[v.self].Role == fleet.RoleStation {
+		const last = len(forecast.Horizons) - 1
+		ownArrival := v.computeArrival(v.self, v.ownQueueBytes)
+		v.firstCopyGain, v.outageRisk = v.computeFirstCopyGain(&ownArrival), v.computeOutageRisk()
+		v.resendRisk = min(v.wholeRisk[last]*v.shortfall[last]/(1-ownArrival[last]), 1)
+	}
 }
 
 // computeOutageRisk allows for one cause that stops a run of consecutive relays, which share a route and its weather.
@@ -191,6 +194,7 @@ func (v *valuation) computeGain(indexes piece.IndexSet) (gain float32) {
 	if v.peerIndexes.Len()+indexes.Len() >= v.cohort.missingCount {
 		gain += v.outageRisk * (v.firstCopyGain - gain)
 	}
+	gain *= 1 + savedContactWeight*v.resendRisk
 	return v.cohort.getWeight() * gain * float32(v.cohort.missingCount) / float32(indexes.Len())
 }
 
@@ -200,8 +204,7 @@ func (v *valuation) getProtectionGain() float32 {
 }
 
 // computeFirstCopyGain returns the gain of a whole copy of the selected cohort if no relay had any of it.
-func (v *valuation) computeFirstCopyGain() (gain float32) {
-	ownArrival := v.computeArrival(v.self, v.ownQueueBytes)
+func (v *valuation) computeFirstCopyGain(ownArrival *forecast.Curve) (gain float32) {
 	for k, cost := range &v.costs {
 		gain += cost * (1 - ownArrival[k]) * v.peerArrival[k]
 	}

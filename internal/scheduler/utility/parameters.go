@@ -1,7 +1,7 @@
 package utility
 
-// parameters calibrate the gains on one kind of link. They were fitted offline on 300 simulated fleets, and
-// one set serves every fleet. journal/arrival-curves.md has the method and the effect of each.
+// parameters calibrate the gains on one kind of link. They were fitted offline on simulated fleets, with and without stays,
+// trips, plans and links, and one set serves every fleet. journal/arrival-curves.md and journal/planner-refit.md have the method.
 type parameters struct {
 	// sampleCount is the number of futures in a forecast.
 	sampleCount int
@@ -15,9 +15,9 @@ type parameters struct {
 	// peerQueueWeight is the share of the peer's queue that precedes a new copy.
 	peerQueueWeight float32
 
-	// The cost of an hour's delay grows with a file's age to the power of 2.5, up to about
+	// The cost of an hour's delay grows with a file's age to the power of ageExponent, up to about
 	// saturationHours. horizonExponent discounts distant horizons, before which other contacts can act.
-	saturationHours, horizonExponent float32
+	ageExponent, saturationHours, horizonExponent float32
 
 	// fullDiskPrice is the least gain for the last byte of a disk that all pending files would just fill.
 	fullDiskPrice float32
@@ -26,28 +26,30 @@ type parameters struct {
 var (
 	stationParameters = parameters{
 		sampleCount:        6,
-		selfTrust:          0.87,
-		peerTrust:          0.76,
-		holderTrust:        0.92,
-		upstreamTrust:      0.7,
+		selfTrust:          0.95,
+		peerTrust:          0.61,
+		holderTrust:        0.91,
+		upstreamTrust:      0.65,
 		directQueueRatio:   1.1,
-		indirectQueueRatio: 6.8,
-		peerQueueWeight:    0.07,
+		indirectQueueRatio: 15,
+		peerQueueWeight:    0.04,
+		ageExponent:        3,
 		saturationHours:    47,
-		horizonExponent:    1.25,
+		horizonExponent:    1.35,
 		fullDiskPrice:      0.001,
 	}
 	relayParameters = parameters{
 		sampleCount:        3,
-		selfTrust:          0.78,
-		peerTrust:          0.28,
-		holderTrust:        0.8,
-		upstreamTrust:      0.2,
-		directQueueRatio:   1.7,
-		indirectQueueRatio: 50,
-		peerQueueWeight:    0.32,
-		saturationHours:    77,
-		horizonExponent:    0.85,
+		selfTrust:          0.85,
+		peerTrust:          0.33,
+		holderTrust:        0.87,
+		upstreamTrust:      0.05,
+		directQueueRatio:   2.2,
+		indirectQueueRatio: 55,
+		peerQueueWeight:    0.19,
+		ageExponent:        2.5,
+		saturationHours:    75,
+		horizonExponent:    1.4,
 		fullDiskPrice:      0.021,
 	}
 )
@@ -64,15 +66,18 @@ const (
 	unforeseenRate float32 = 0.00005
 	// knownAgeWeight raises saturationHours for each hour for which a file is known to be undelivered, so
 	// that the oldest of a backlog still goes first.
-	knownAgeWeight float32 = 0.6
+	knownAgeWeight float32 = 0.55
 	// maxAckHours is the longest time for which the lack of a report of the base excuses a missing ack.
 	maxAckHours float32 = 7 * hoursPerDay
+	// savedContactWeight raises a station's gain by this share for a file that no relay is expected to deliver. Unlike a
+	// backup, such a copy also saves the link time of a later contact.
+	savedContactWeight float32 = 0.9
 	// bulkWeight is the cost of a bulk file's latency, relative to a normal file's.
 	bulkWeight float32 = 0.2
 	// protectionWeight is the gain of a byte that works towards a file's loss tolerance, relative to a first copy.
 	protectionWeight float32 = 0.15
 	// rivalHours is how much younger a file counts at the base with each doubling of the carriers that hold it.
-	rivalHours float32 = 2.8
+	rivalHours float32 = 4
 )
 
 // These values trade the precision of a plan for CPU time.
