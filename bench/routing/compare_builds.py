@@ -27,7 +27,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -78,10 +78,9 @@ def generate_fleet(family: Family, seed: int, binary: str, work_directory: Path)
     return directory
 
 
-def falsify_plan(fleet: Path, seed: int) -> Path:
+def falsify_plan(fleet: Path, parent_directory: Path) -> Path:
     """Return a scenario that differs from fleet only in its plan."""
-    directory = fleet.with_name(fleet.name + "-wrong")
-    shutil.rmtree(directory, ignore_errors=True)
+    seed, directory = int(fleet.name.rpartition("-")[2]), parent_directory / f"{fleet.name}-wrong"
     shutil.copytree(fleet, directory, copy_function=os.link, ignore=shutil.ignore_patterns("plan.csv"))
     nodes, plan = (list(csv.DictReader((fleet / name).read_text().splitlines())) for name in ("nodes.csv", "plan.csv"))
     names = [node["name"] for node in nodes if node["role"] == "relay" and node["kind"] not in ("depot", "gateway", "hut")]
@@ -122,16 +121,32 @@ def run_simulation(command: Sequence[str], fleet: Path, work_directory: Path) ->
     return result
 
 
-def run_variants(family: Family, seed: int, arguments: argparse.Namespace) -> list[Result]:
-    commands = [shlex.split(variant) for variant in arguments.variants]
-    fleet = generate_fleet(family, seed, commands[-1][0], arguments.work_directory)
-    results: list[Result] = []
-    for binary, *options in commands:
-        options = [option.format_map(results[-1] if results else {}) for option in options]
-        scenario = falsify_plan(fleet, seed) if "--wrong-plan" in options else fleet
-        options = [option for option in options if option != "--wrong-plan"]
-        results.append(run_simulation([binary, "--merge-below", arguments.merge_below, *options], scenario, arguments.work_directory))
-    return results
+def run_variant(variant: str, fleet: Future[Path], previous: Future[Result] | None, arguments: argparse.Namespace) -> Result:
+    """Simulate one variant. The futures were submitted earlier, so waiting for them cannot deadlock the pool."""
+    binary, *options = shlex.split(variant)
+    if previous and "{" in variant:
+        options = [option.format_map(previous.result()) for option in options]
+    command = [binary, "--merge-below", arguments.merge_below, *(option for option in options if option != "--wrong-plan")]
+    with tempfile.TemporaryDirectory(dir=arguments.work_directory) as directory:
+        scenario = falsify_plan(fleet.result(), Path(directory)) if "--wrong-plan" in options else fleet.result()
+        return run_simulation(command, scenario, arguments.work_directory)
+
+
+def run_variants(arguments: argparse.Namespace) -> dict[str, list[Result]]:
+    """Return the result of each variant by fleet."""
+    arguments.work_directory.mkdir(parents=True, exist_ok=True)
+    generator = shlex.split(arguments.variants[-1])[0]
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        fleets = {
+            f"{family.name}-{seed}": pool.submit(generate_fleet, family, seed, generator, arguments.work_directory)
+            for seed in arguments.seeds
+            for family in select_families(arguments.suite)
+        }
+        rows: dict[str, list[Future[Result]]] = {name: [] for name in fleets}
+        for variant in arguments.variants:
+            for name, row in rows.items():
+                row.append(pool.submit(run_variant, variant, fleets[name], row[-1] if row else None, arguments))
+        return {name: [future.result() for future in row] for name, row in rows.items()}
 
 
 def describe_change(key: str, pairs: dict[str, tuple[Result, Result]]) -> str:
@@ -162,13 +177,7 @@ def main() -> None:
     parser.add_argument("--verbose", action="store_true", help="also print each fleet's first measure")
     arguments = parser.parse_args()
 
-    with ThreadPoolExecutor(arguments.jobs) as pool:
-        futures = {
-            f"{family.name}-{seed}": pool.submit(run_variants, family, seed, arguments)
-            for seed in arguments.seeds
-            for family in select_families(arguments.suite)
-        }
-        results = {fleet: future.result() for fleet, future in futures.items()}
+    results = run_variants(arguments)
     keys = arguments.keys.split(",")
     if arguments.verbose:
         for fleet, row in results.items():
