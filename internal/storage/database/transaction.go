@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"reflect"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 )
@@ -53,6 +54,30 @@ func (tx *Tx) Exec(sql string, arguments ...any) (changeCount int64) {
 		return 0
 	}
 	return tx.db.conn.Changes()
+}
+
+// InsertRows runs an INSERT, of which prefix precedes the keyword VALUES, for count rows. appendRow appends the values of one.
+// It returns the number of changed rows. A statement for many rows opens its cursors once, and saves about a fifth of the time.
+func (tx *Tx) InsertRows(prefix string, count int, appendRow func(values []any, index int) []any) (changeCount int64) {
+	const rowsPerStatement = 32
+	var values []any
+	var statements [rowsPerStatement + 1]string
+	for index := 0; index < count; {
+		rowCount := rowsPerStatement
+		if count-index < rowsPerStatement {
+			rowCount = 1
+		}
+		values = values[:0]
+		for end := index + rowCount; index < end; index++ {
+			values = appendRow(values, index)
+		}
+		if statements[rowCount] == "" {
+			row := "(?" + strings.Repeat(",?", len(values)/rowCount-1) + ")"
+			statements[rowCount] = prefix + " VALUES " + row + strings.Repeat(","+row, rowCount-1)
+		}
+		changeCount += tx.Exec(statements[rowCount], values...)
+	}
+	return changeCount
 }
 
 // Query yields the rows of one statement. The loop may run other statements.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
 	"courier/internal/storage/database"
 	"courier/internal/storage/recordlog"
@@ -187,6 +188,17 @@ func (t *table) apply(u *update) error {
 			return err
 		}
 	}
+	var rows []pathRow // Lookups need not wait for the decoding.
+	err := u.log.ScanRange(u.start, u.end, func(offset int64, record []byte) error {
+		entry, err := DecodeEntry(record)
+		rows = append(rows, pathRow{
+			entry.PathKey(), entry.ID, offset, entry.Version, entry.ContentKey().getKey().number, entry.Priority, entry.Outcome.isVersion(), entry.IsRevision,
+		})
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	return t.transact(func(tx *database.Tx) error {
 		for _, c := range u.claims {
 			tx.Exec(`INSERT INTO claims VALUES (?, ?, ?, ?, ?)
@@ -195,47 +207,62 @@ func (t *table) apply(u *update) error {
 		}
 		tx.Exec("REPLACE INTO checkpoint VALUES (0, ?)", u.encodedCheckpoint)
 		u.rows.write(tx)
-		var rows []pathRow
-		err := u.log.ScanRange(u.start, u.end, func(offset int64, record []byte) error {
-			entry, err := DecodeEntry(record)
-			if id := entry.ID; err == nil &&
-				tx.Exec("INSERT OR IGNORE INTO versions VALUES (?, ?, ?, ?, ?, ?)", id.Station, id.Epoch, id.Sequence, entry.IsRevision, entry.Priority, offset) == 1 {
-				rows = append(rows, pathRow{entry.PathKey(), offset, entry.Version, entry.ContentKey().getKey().number, entry.Outcome.isVersion()})
-			}
-			return cmp.Or(err, tx.Err())
-		})
-		if err != nil {
-			return err
-		}
-		slices.SortFunc(rows, func(a, b pathRow) int { return cmp.Or(a.compare(b.PathKey), cmp.Compare(a.offset, b.offset)) })
-		for _, row := range rows {
-			insertPath(tx, row)
-		}
+		insertPaths(tx, insertVersions(tx, rows))
 		return nil
 	})
 }
 
-// A pathRow is what the tables of paths and contents need of an entry.
-type pathRow struct {
-	PathKey
-	offset    int64
-	version   uint64
-	content   uint32
-	isVersion bool
+// insertVersions returns the rows that the table lacked.
+func insertVersions(tx *database.Tx, rows []pathRow) []pathRow {
+	changeCount := tx.InsertRows("INSERT OR IGNORE INTO versions", len(rows), func(values []any, index int) []any {
+		row := &rows[index]
+		return append(values, row.id.Station, row.id.Epoch, row.id.Sequence, row.isRevision, row.priority, row.offset)
+	})
+	if changeCount == int64(len(rows)) {
+		return rows
+	}
+	return slices.DeleteFunc(rows, func(row pathRow) bool {
+		return row.offset != tx.QueryInt("SELECT position FROM versions WHERE station = ? AND epoch = ? AND sequence = ? AND is_revision = ?",
+			row.id.Station, row.id.Epoch, row.id.Sequence, row.isRevision)
+	})
 }
 
-func insertPath(tx *database.Tx, row pathRow) {
-	var version, position any // NULL unless the entry can own its path
-	if row.isVersion {
-		version, position = row.version, row.offset
+func insertPaths(tx *database.Tx, rows []pathRow) {
+	slices.SortFunc(rows, func(a, b pathRow) int { return cmp.Or(a.compare(b.PathKey), cmp.Compare(a.offset, b.offset)) })
+	for rows := range slices.Chunk(rows, 256) {
+		changeCount := tx.InsertRows("INSERT OR IGNORE INTO paths", len(rows), func(values []any, index int) []any {
+			row := &rows[index]
+			if values = append(values, row.Station, row.Path, row.offset, row.content); row.isVersion {
+				return append(values, row.version, row.offset)
+			}
+			return append(values, nil, nil) // The entry cannot own its path.
+		})
+		for index := 0; index < len(rows) && changeCount < int64(len(rows)); index++ {
+			addToPath(tx, rows[index])
+		}
 	}
-	if tx.Exec("INSERT OR IGNORE INTO paths VALUES (?, ?, ?, ?, ?, ?)", row.Station, row.Path, row.offset, row.content, version, position) == 1 {
+}
+
+// A pathRow is what the tables of versions, paths and contents need of an entry.
+type pathRow struct {
+	PathKey
+	id                    manifest.FileID
+	offset                int64
+	version               uint64
+	content               uint32
+	priority              manifest.Priority
+	isVersion, isRevision bool
+}
+
+// addToPath does nothing for the first entry of a path.
+func addToPath(tx *database.Tx, row pathRow) {
+	if tx.Exec("INSERT INTO contents SELECT first_position, ?1, ?2 FROM paths WHERE station = ?3 AND path = ?4 AND first_position != ?2",
+		row.content, row.offset, row.Station, row.Path) == 0 {
 		return
 	}
-	tx.Exec("INSERT INTO contents SELECT first_position, ?, ? FROM paths WHERE station = ? AND path = ?", row.content, row.offset, row.Station, row.Path)
 	if row.isVersion { // SQLite reads a version from 2^63 on as negative.
 		tx.Exec(`UPDATE paths SET owner_version = ?1, owner_position = ?2 WHERE station = ?3 AND path = ?4
-			AND (owner_version IS NULL OR (owner_version < 0, owner_version) < (?1 < 0, ?1))`, version, row.offset, row.Station, row.Path)
+			AND (owner_version IS NULL OR (owner_version < 0, owner_version) < (?1 < 0, ?1))`, row.version, row.offset, row.Station, row.Path)
 	}
 }
 

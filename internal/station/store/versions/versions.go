@@ -58,23 +58,21 @@ func getRowID(batch *Batch, index int) int64 {
 
 // InsertBatch adds batch, which summarizes entries, in the place of replaced.
 func (t *Table) InsertBatch(batch *Batch, entries []directory.Entry, replaced ...*Batch) error {
-	encoded, ends := make([]byte, 0, directory.TypicalEntryBytes*len(entries)), make([]int, len(entries))
+	encoded, ends := make([]byte, 0, directory.TypicalEntryBytes*len(entries)), make([]int, len(entries)+1)
 	for index, entry := range entries { // Encoding needs no lock.
 		entry.Secret.Path = ""
 		encoded = directory.AppendEntry(encoded, &entry)
-		ends[index] = len(encoded)
+		ends[index+1] = len(encoded)
 	}
 	return t.db.Transact(func(tx *database.Tx) error {
 		for _, old := range replaced {
 			deleteBatch(tx, old)
 		}
 		tx.Exec("INSERT INTO batches VALUES (?, ?)", batch.Number, appendBatch(nil, batch))
-		start := 0
-		for index, end := range ends {
+		tx.InsertRows("INSERT INTO versions", len(entries), func(values []any, index int) []any {
 			entry := &entries[index]
-			tx.Exec("INSERT INTO versions VALUES (?, ?, ?, ?, ?)", getRowID(batch, index), entry.Secret.Path, entry.Secret.Version, entry.AcceptedAt, encoded[start:end])
-			start = end
-		}
+			return append(values, getRowID(batch, index), entry.Secret.Path, entry.Secret.Version, entry.AcceptedAt, encoded[ends[index]:ends[index+1]])
+		})
 		return nil
 	})
 }
