@@ -97,5 +97,15 @@ func (p WatchPattern) MatchesExactly(relativePath string) bool {
 	if !p.isAnchored {
 		relativePath = path.Base(relativePath)
 	}
+	// A scan tests each file against each pattern, and most differ at one end.
+	if p.glob != "" && relativePath != "" && (excludesByte(p.glob[0], relativePath[0]) || excludesByte(p.glob[len(p.glob)-1], relativePath[len(relativePath)-1])) {
+		return false
+	}
 	return doublestar.MatchUnvalidated(p.glob, norm.NFC.String(relativePath))
+}
+
+// excludesByte reports whether globByte is a literal that differs from pathByte. Normalization yields no such literal from other bytes,
+// except K from the kelvin sign.
+func excludesByte(globByte, pathByte byte) bool {
+	return globByte != pathByte && (globByte == '.' || 'a' <= globByte && globByte <= 'z' || 'A' <= globByte && globByte <= 'Z' && globByte != 'K')
 }

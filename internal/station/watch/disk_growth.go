@@ -14,13 +14,16 @@ const (
 	minGrowthPeriod = 24 * time.Hour
 	// growthInterval is the time between two measurements, which cost a system call for each recent file.
 	growthInterval = time.Hour
+	// Beyond maxExactCount recent files of up to maxSampledBytes, one stands for sampleStride of them.
+	maxExactCount, maxSampledBytes, sampleStride = 10_000, 1 << 20, 61
 )
 
 // growthMeter sums the recently created files of one scan that share the store's file system.
 type growthMeter struct {
-	storeInfo fs.FileInfo // nil if the scan does not measure
-	sizeBytes int64
-	maxAge    time.Duration
+	storeInfo  fs.FileInfo // nil if the scan does not measure
+	sizeBytes  int64
+	maxAge     time.Duration
+	smallCount int
 }
 
 // startGrowthMeter leaves the meter off if no measurement is due, or if the store is unreachable.
@@ -38,9 +41,17 @@ func (s *scan) countGrowth(relativePath string, info fs.FileInfo) {
 	if s.growth.storeInfo == nil || !vfs.IsSameDevice(info, s.growth.storeInfo) || s.scanWallTime.Sub(info.ModTime()) > growthWindow {
 		return
 	}
+	weight := int64(1)
+	if info.Size() <= maxSampledBytes {
+		if s.growth.smallCount++; s.growth.smallCount > maxExactCount {
+			if weight = sampleStride; s.growth.smallCount%sampleStride != 0 {
+				return
+			}
+		}
+	}
 	createdAt := s.getBirthTime(relativePath, info)
 	if age := s.scanWallTime.Sub(createdAt.UTC()); createdAt != 0 && age.Abs() <= growthWindow {
-		s.growth.sizeBytes += info.Size()
+		s.growth.sizeBytes += weight * info.Size()
 		s.growth.maxAge = max(s.growth.maxAge, age)
 	}
 }
