@@ -190,6 +190,9 @@ func (t *table) apply(u *update) error {
 	}
 	var rows []pathRow // Lookups need not wait for the decoding.
 	err := u.log.ScanRange(u.start, u.end, func(offset int64, record []byte) error {
+		if offset == u.start { // The previous update has ended with it.
+			return nil
+		}
 		entry, err := DecodeEntry(record)
 		rows = append(rows, pathRow{
 			entry.PathKey(), entry.ID, offset, entry.Version, entry.ContentKey().getKey().number, entry.Priority, entry.Outcome.isVersion(), entry.IsRevision,
