@@ -18,6 +18,19 @@ time over two hops, against 104 for rsync, and 385 bytes on each link. Relays of
 
 Encoding and checking a full table takes 9 ms (`BenchmarkTable`), or 0.55 us for each member.
 
+## The member count
+
+A relay must report files, not bundles, and relays of 0.4.0 must still carry the bundle. They refuse a longer header, and their index keeps only the header.
+
+| Where | Why not |
+| --- | --- |
+| before the sealed bytes, which relays do not parse | Each start would read every manifest from the packs, or the index would get a record that a rollback cannot read. |
+| in the bundle's ID | Acks and holdings rely on consecutive IDs. |
+| in the payload's size, by padding | It adds 8 KiB on average, also to a bundle of two short files. |
+| **in the block size,** as 262,145 minus the count | Chosen. It costs no byte, and is wherever a header is. The blocks are no longer whole pages, but neither were the extents that they are read from. |
+
+Holdings have no block size, so a node counts another relay's bundle as one file unless it has that bundle itself.
+
 ## The ack
 
 The plan was to ack a bundle by two IDs, one for the relays and one for the station, and never to list members. I computed the size of one station's ack for three rules.

@@ -35,7 +35,7 @@ not even after a restart.
 
 ## What still grows
 
-- **Refused and failed files** stay tracked. If one is purged, its day must never count as complete, and an aggregate cannot tell which one has gone.
+- **Failed files** stay tracked. [Refused ones](station-bundles.md#memory-that-still-grew-with-the-backlog) are counted beyond 32,768.
 - **Files on FAT** keep their verifications in memory. Files on tmpfs did too at first, because a write through a mapping changes no stamp there. A scan now
   hashes a sixteenth of the indexed ones, chosen by fingerprint, which needs no state.
 - **One directory** is listed whole, at about 200 bytes an entry.

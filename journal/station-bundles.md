@@ -68,16 +68,33 @@ A watch of 10 million was not run. After a restart, the first contact of the wat
 | `revoke --keep-known-files` | **misses the members** that the catalogue lacks |
 | the answer to a restored base | **collects all pending versions in memory** (`version_list.go`); restore by import will replace it |
 | a new key | holds the waiting members beyond a cut-off (`member_keys.go`). **A revocation that its first contact does not bring within 5 s comes too late.** |
-| a relay's `status` and `files` | **count a bundle as one file,** because its header has no member count |
+| a relay's `status` and `files` | by [the header's member count](bundle-format.md#the-member-count) |
+
+## Memory that still grew with the backlog
+
+| case | cost of a file | bound | the other option |
+| --- | --- | --- | --- |
+| files that arrive one at a time | a spool file of 12 KiB, and 250 bytes | Beyond 4,096 spool files, 128 waiting members are rewritten as one. | Appending to an open spool file. Its parity and directory would be rewritten in place, under a file that is already accepted. |
+| a lasting contact without acks | a bundle each second | The interval grows by a second for each 256 offered payloads. | |
+| a base that is rolled back to 0.4.0 | 1.9 kB | 65,536 members travel alone at a time, and later files queue behind them. | |
+| resends | 1.9 kB | 65,536 at a time | Resends as members. The format allows it, but kept copies and `FindResend` know only sources. |
+| refused files of a watch | 400 bytes | Beyond 32,768 of a priority, a scan counts them by directory and day. A count that falls is reported as missed. | A row for each, at 41 us a row in each scan |
+
+A merge keeps the IDs, and commits the new spool file before it removes the old ones. A start that finds both needs no new rule: the higher number wins, and those members travel alone.
+A listing that began before a merge follows each old batch to its new rows.
+
+## The split
+
+Five more jobs left `store.Station`: `ingest` reads sources, `spool.Directory` names spool files, `spoolindex` is the index, `groupcommit` shares commits, and `retention` remembers the base's hook.
+A tool that exports and qualifies names made the moves, so that they could be replayed on top of other changes.
 
 ## What stands in the way
 
-- **Acceptance takes about 100 us, and `rsync` 30 to 60 us a hop.** 15 us are system calls (a lease, two reads that detect a writer, two stats, `statfs`), 20 the allocator and the collector,
-  16 the test for compressibility, 13 SQLite, and 25 JSON in both processes. One `Accept` call for a list of files would share most of them. `send` also walks the whole tree, for about 1 s, before it offers a file.
-- **Unbundling costs the memory of 0.4.0.** A base that is rolled back, or a resend of millions of kept copies, reaches that.
-- **A trickle makes one spool file for each member:** 12 KiB on disk and about 200 bytes of memory. Nothing merges them yet.
-- **Files that were pending before an upgrade** stay single, and so do compressible files above 256 KiB whose compression is deferred.
-- **Only cut contacts of the station limit a bundle.** A slow link that is never cut, or a poor link further on, does not.
-- **Interleaved priorities** divide the ID sets at each batch.
-- **`store.Station` is still one large type.** Only `blockdiff`, `tips`, `directory`, `quota`, `versions` and `backlog` left it in this work. Acceptance and the inventory share its mutex.
-- **Restore by import is not built.** An imported version can be a history entry, so the table needs no new column.
+- **`store.Station` still has about 285 methods in 7,000 lines.** Acceptance, deltas, kept copies and the inventory share one mutex and the `source` graph. Moving them would only export that mutex.
+  The inventory needs an interface first: reserve, commit, find the layers, settle.
+- **`index.log` remains** for the files that travel alone, because a rollback to 0.4.0 reads it.
+- **A resend of a million files takes 16 round trips,** and the service keeps about 100 bytes for each requested ID until the request ends.
+- **Failed and ignored files of a watch** stay tracked, and the counts of refused ones do not outlast a restart.
+- **Files that were pending before an upgrade** stay single, as do all files while the base has never run a later release than 0.4.0, and compressible files above 256 KiB whose compression is deferred.
+- **The first start after an upgrade** builds the history's table, at 10 us an entry here, of which SQLite takes 6. Inserting 32 rows at a time saved a tenth. A build in the background would have to answer lookups from the log meanwhile.
+- [Speed](bursts.md) and [the size of bundles](bundle-size.md) have their own entries.
