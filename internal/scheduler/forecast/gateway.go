@@ -68,3 +68,6 @@ func (m *Model) addUplinkVisit(r *sampledReach, u *Uplink, hours, queueBytes, ma
 		}
 	}
 }
+
+// IsUp reports whether the link worked at the gateway's report.
+func (u *Uplink) IsUp() bool { return u.outageHours < 0 }

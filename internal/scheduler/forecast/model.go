@@ -43,6 +43,8 @@ type Node struct {
 	// Reach is zero until [Model.EstimateReach] sets it.
 	Reach Reach
 
+	// exit is the index of a gateway or the base in Model.Exits.
+	exit    int
 	profile *custody.Profile
 	// clockLag converts the times in profile to those of the model.
 	clockLag fleet.Time
@@ -83,11 +85,15 @@ type Model struct {
 	Nodes []Node
 	// Base is the index of the base, which is in Nodes even if nothing is known about it.
 	Base int32
+	// Exits is set by [Model.EstimateReach].
+	Exits []Exit
 	// HistoryHours is the age of the oldest known visit.
 	HistoryHours float32
 	// Stretch is the factor of [Horizons] in the curves of the latest [Model.EstimateReach].
 	Stretch float32
 
+	// ackHours is the time up to which deliveries are known.
+	ackHours float32
 	// nextStretch is a moving average, last updated at stretchedAt.
 	nextStretch float32
 	stretchedAt fleet.Time

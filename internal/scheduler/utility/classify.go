@@ -51,6 +51,10 @@ func (p *planner) makePlan() {
 	p.disk = p.measurePeerDisk()
 	p.unpricedReason = p.findUnpricedReason(contactBytes)
 
+if tUp == 2 && p.contact.IsUplink() {
+p.planUplink()
+return
+}
 	if p.unpricedReason == reasonDelivery || p.unpricedReason == reasonIdleLink {
 		for _, cohort := range p.snapshot.listForQueueing() {
 			p.queueByAge(cohort)
@@ -58,14 +62,21 @@ func (p *planner) makePlan() {
 		return
 	}
 	p.beginValuation(c)
+v.priceUplinks(p.snapshot.sortByPrecedence())
 	p.disk.intakeBytes = p.model.Nodes[v.peer].Reach.IntakeBytes
 	if p.isStation() {
 		p.disk.intakeBytes = 0
 	}
 	for _, cohort := range p.snapshot.sortByPrecedence() {
 		v.enqueueCohort(cohort)
+		if v.hasExits() {
+			v.locateCohort(cohort)
+		}
 		if cohort.demand.Count > 0 {
 			p.queueByGain(cohort)
+		}
+		if v.hasExits() {
+			v.bookCohort(cohort)
 		}
 	}
 }
@@ -110,6 +121,10 @@ func (p *planner) queueByAge(c *cohort) {
 	if c.priority == manifest.PriorityUrgent {
 		class = scheduler.ClassUrgent
 	}
+	if tUp == 1 && p.contact.IsUplink() {
+		p.queueCohort(c, class, p.unpricedReason, c.getPrecedence()+p.computeWaitElsewhere(c))
+		return
+	}
 	carrierCount := 0
 	for i := range c.members {
 		if p.getHopCount(c.members[i].node) == 1 {
@@ -130,12 +145,17 @@ func (p *planner) queueByGain(c *cohort) {
 		return
 	}
 	reason := p.getGainReason(c)
+if reason == reasonFirstCopy {
+gain *= tFirst
+}
 	if c.isNewestFirst {
 		gain = roundGain(gain)
 	}
+if p.isStation() || gain >= tMinGain {
 	p.queueCohort(c, scheduler.ClassGain, reason, gain)
+}
 	if complement != whole && !complement.IsEmpty() {
-		if complementGain := v.computeGain(complement); complementGain > gain {
+		if complementGain := v.computeGain(complement); complementGain > max(gain, tMinGain) {
 			p.queueCohort(c, scheduler.ClassGain, reasonComplement, complementGain)
 		}
 	}

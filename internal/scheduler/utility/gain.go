@@ -13,6 +13,7 @@ import (
 // so knows how many bytes precede each of them on every holder.
 type valuation struct {
 	costModel
+	booking
 	model      *forecast.Model
 	self, peer int32
 	// queues is indexed by node.
@@ -64,6 +65,7 @@ func (v *valuation) reset(p *parameters, baseReportHours float32, cohorts []coho
 		v.queues = append(v.queues, holderQueue{weight: meanArrival * meanArrival, handOffTrust: v.chooseTrust(int32(i))})
 	}
 	v.measureForeignQueues(cohorts)
+	v.resetBooking()
 	// Any byte that this node sends advances its whole queue, so each counts as the last of it. By its own
 	// position, the newest file would gain most.
 	for i := range cohorts {
@@ -112,6 +114,9 @@ func (v *valuation) getQueueBytes(node int32) float32 {
 // computeArrival returns the probability that a byte behind queuedBytes on node has reached the base. A
 // copy thus counts only as far as its carrier will have time to unload it.
 func (v *valuation) computeArrival(node int32, queuedBytes float32) (arrival forecast.Curve) {
+	if v.hasExits() {
+		return v.computeAddedArrival(node, queuedBytes, false)
+	}
 	direct, indirect := &v.model.Nodes[node].Reach.Direct, &v.model.Nodes[node].Reach.Indirect
 	directQueue, indirectQueue := 1+queuedBytes/v.directQueueRatio, 1+queuedBytes/v.indirectQueueRatio
 	handOffTrust := v.queues[node].handOffTrust
@@ -139,8 +144,13 @@ func (v *valuation) selectCohort(c *cohort) {
 	}
 	v.peerArrival = v.computeArrival(v.peer, queueWeight*v.queues[v.peer].bytes)
 	for k, hours := range &forecast.Horizons {
-		v.peerArrival[k] += unforeseenRate * hours
+		v.peerArrival[k] += min(tUnf * unforeseenRate * hours, 0.5)*(1-v.peerArrival[k])
 		v.wholeRisk[k] = 1
+	}
+	for _, index := range v.used {
+		for k, risk := range v.exits[index].computeRisk(&v.exits[index].wholeAbsence) {
+			v.wholeRisk[k] *= risk
+		}
 	}
 	v.peerIndexes = piece.IndexSet{}
 	v.fragments.reset()
@@ -150,7 +160,12 @@ func (v *valuation) selectCohort(c *cohort) {
 			v.peerIndexes = holder.indexes
 			continue
 		}
-		arrival := v.computeArrival(holder.node, v.getQueueBytes(holder.node))
+		var arrival forecast.Curve
+		if v.hasExits() {
+			arrival = v.computeAddedArrival(holder.node, v.getQueueBytes(holder.node), holder.count == c.missingCount)
+		} else {
+			arrival = v.computeArrival(holder.node, v.getQueueBytes(holder.node))
+		}
 		if holder.count < c.missingCount {
 			v.fragments.addHolding(holder.indexes, &arrival)
 			continue
@@ -193,6 +208,7 @@ func (v *valuation) computeGain(indexes piece.IndexSet) (gain float32) {
 	}
 	if v.peerIndexes.Len()+indexes.Len() >= v.cohort.missingCount {
 		gain += v.outageRisk * (v.firstCopyGain - gain)
+gain += v.computeRelief()
 	}
 	gain *= 1 + savedContactWeight*v.resendRisk
 	return v.cohort.getWeight() * gain * float32(v.cohort.missingCount) / float32(indexes.Len())

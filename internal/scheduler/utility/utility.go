@@ -91,7 +91,7 @@ func (p *policy) fitModel(c *scheduler.Contact) {
 func (p *policy) beginValuation(c *scheduler.Contact) {
 	v := &p.valuation
 	if !p.hasReach {
-		p.model.EstimateReach(p.scheduler.Random(), p.parameters.sampleCount, [2]int32{v.self, v.peer})
+		p.model.EstimateReach(p.scheduler.Random(), p.parameters.sampleCount*int(tSamples), [2]int32{v.self, v.peer})
 		p.hasReach = true
 	}
 	v.reset(p.parameters, convertToHours(c.Now()-p.scheduler.GetLastReportTime(p.scheduler.BaseID(), c.Now())), p.snapshot.cohorts)
