@@ -9,11 +9,13 @@ import (
 // An Exit is a gateway or the base: a node from which a byte needs no further vehicle.
 type Exit struct {
 	Node int32
+	// QueueBytes is that of a gateway's [Uplink].
+	QueueBytes float32
 	// Bytes is what it can deliver in the slot that ends at each horizon, and Availability the probability that it works then.
 	Bytes, Availability Curve
 }
 
-// ExitVisits are a node's contacts with one [Exit].
+// ExitVisits are a node's contacts with one [Exit]. An exit has one without contacts for itself.
 type ExitVisits struct {
 	// Exit is an index into Model.Exits.
 	Exit int
@@ -44,23 +46,40 @@ func (m *Model) findExits() {
 		if n.Uplink == nil && n.Role != fleet.RoleBase {
 			continue
 		}
-		exit, own := Exit{Node: int32(i)}, ExitVisits{Exit: len(m.Exits)}
+		exit := Exit{Node: int32(i)}
 		for k := range Horizons {
 			startHours, endHours := m.getSlot(k)
-			exit.Bytes[k], exit.Availability[k], own.Presence[k], own.Bytes[k] = unlimitedRate, 1, 1, unlimitedRate
+			exit.Bytes[k], exit.Availability[k] = unlimitedRate, 1
 			if u := n.Uplink; u != nil {
 				if u.outageHours >= 0 {
 					elapsedHours := max((startHours+endHours)/2-u.reportHours, 0)
 					exit.Availability[k] = elapsedHours / (elapsedHours + u.outageHours + medianOutageHours)
 				}
-				exit.Bytes[k] = u.BytesPerHour * (endHours - startHours) * exit.Availability[k]
+				exit.Bytes[k], exit.QueueBytes = u.BytesPerHour*(endHours-startHours)*exit.Availability[k], u.QueueBytes
 			}
 		}
-		n.exit, n.Reach.Exits, m.Exits = len(m.Exits), []ExitVisits{own}, append(m.Exits, exit)
+		n.exit, n.Reach.Exits, m.Exits = len(m.Exits), []ExitVisits{{Exit: len(m.Exits)}}, append(m.Exits, exit)
 	}
 }
 
-// getSlot returns the period that ends at horizon k. The first begins at the newest acks.
+// GetCongestion returns the part of all visits of exits that meets a long queue, from 0 to 1.
+func (m *Model) GetCongestion() float32 {
+	const longQueueHours = 10
+	var congestion Mean
+	for i := range m.Nodes {
+		for _, visits := range m.Nodes[i].Reach.Exits {
+			var share float32
+			if u := m.Nodes[m.Exits[visits.Exit].Node].Uplink; u != nil {
+				ratio := min(u.QueueBytes/u.BytesPerHour/longQueueHours, 1e6)
+				share = ratio * ratio / (1 + ratio*ratio)
+			}
+			congestion.Add(share, visits.Presence[len(Horizons)-1])
+		}
+	}
+	return congestion.Get(0)
+}
+
+// getSlot returns// getSlot returns the period that ends at horizon k. The first begins at the newest acks.
 func (m *Model) getSlot(k int) (startHours, endHours float32) {
 	if k == 0 {
 		return m.ackHours, 0

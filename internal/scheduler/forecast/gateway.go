@@ -8,8 +8,8 @@ import (
 
 // journal/gateways.md has the effect of these values.
 const (
-	// queueShare is the part of a gateway's queue that precedes a byte which a vehicle brings. It is small, because
-	// other gateways deliver most of the queue of a slow one.
+	// queueShare is the part of a gateway's queue that precedes a byte on a [Path]. It is small, because other gateways
+	// deliver most of the queue of a slow one. [ExitVisits] leave the queue to the caller.
 	queueShare = 0.2
 	// medianOutageHours is the median length of an outage that has just begun.
 	medianOutageHours = 1
@@ -68,6 +68,3 @@ func (m *Model) addUplinkVisit(r *sampledReach, u *Uplink, hours, queueBytes, ma
 		}
 	}
 }
-
-// IsUp reports whether the link worked at the gateway's report.
-func (u *Uplink) IsUp() bool { return u.outageHours < 0 }

@@ -138,6 +138,13 @@ func TestArbitraryHintsGiveValidCurves(t *testing.T) {
 				if !(probability >= 0 && probability < 1.001 && bytes >= 0 && bytes < math.MaxFloat32) {
 					t.Fatalf("seed %d: node %s has the reach %+v", seed, n.ID, n.Reach)
 				}
+				for _, visits := range n.Reach.Exits {
+					exit := m.Exits[visits.Exit]
+					probability, bytes := visits.Presence[k]*exit.Availability[k], visits.Bytes[k]+exit.Bytes[k]
+					if !(probability >= 0 && probability < 1.001 && bytes >= 0 && bytes < math.MaxFloat32) {
+						t.Fatalf("seed %d: node %s has the visits %+v of %+v", seed, n.ID, visits, exit)
+					}
+				}
 			}
 		}
 	}

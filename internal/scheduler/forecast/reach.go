@@ -15,9 +15,6 @@ type Curve [8]float32
 // probably happened since a node's last report.
 var Horizons = Curve{0, 2, 5, 10, 18, 30, 50, 90}
 
-var tStretch = Tune("STRETCH", 0)
-var tMinStretch = Tune("MINS", 0.25)
-
 // handOffProbability is the chance that one contact passes a given byte to a node with better prospects.
 const handOffProbability = 0.5
 
@@ -33,7 +30,7 @@ type Path struct {
 type Reach struct {
 	// Direct is the node's own visit of the base. Indirect is a chain of hand-offs in the futures without one.
 	Direct, Indirect Path
-	// Exits is empty in a fleet without a gateway.
+	// Exits has the gateways and the base at which the node calls. It is empty in a fleet without a gateway.
 	Exits []ExitVisits
 	// IntakeBytes is what the node can load at stations before its next visit of the base.
 	IntakeBytes float32
@@ -52,9 +49,6 @@ type sampledReach struct {
 // the open contact between the nodes in excluded. It is called at most once after each [Model.Fit].
 func (m *Model) EstimateReach(random *rand.Rand, sampleCount int, excluded [2]int32) {
 	m.Stretch = cmp.Or(m.nextStretch, 1)
-if tStretch > 0 {
-m.Stretch = tStretch
-}
 	m.fitAnalogs()
 	m.findExits()
 	sample := make([]sampledReach, len(m.Nodes))
@@ -93,6 +87,10 @@ func (n *Node) discountReach(stretch float32) {
 		factor := 1 - risk*(lossOdds+medianStallHours/(medianStallHours+stretch*hours/2))/(1+lossOdds)
 		n.Reach.Direct.Probability[k] *= factor
 		n.Reach.Indirect.Probability[k] *= factor
+		for i := range n.Reach.Exits {
+			n.Reach.Exits[i].Presence[k] *= factor
+			n.Reach.Exits[i].Bytes[k] *= factor
+		}
 	}
 }
 
@@ -102,7 +100,7 @@ func (m *Model) updateStretch() {
 	const unitLatencyHours, maxStretch = 20, 16
 	minStretch := float32(0.6)
 	if slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Uplink != nil }) {
-		minStretch = tMinStretch // The next gateway can be an hour away.
+		minStretch = 0.25 // The next gateway can be an hour away.
 	}
 	var latencyHours Mean
 	for i := range m.Nodes {

@@ -3,290 +3,172 @@ package utility
 import (
 	"slices"
 
-"courier/internal/format/manifest"
-"courier/internal/scheduler"
 	"courier/internal/scheduler/forecast"
 )
 
-var (
-	tBook    = forecast.Tune("BOOK", 1)
-tExp = forecast.Tune("EXP", 2.5)
-tFirst = forecast.Tune("FIRST", 1)
-	tSoft    = forecast.Tune("SOFT", 0.3)
-	tTrust   = forecast.Tune("TRUST", 0.95)
-	tVisit   = forecast.Tune("VISIT", 0.99)
-	tForeign = forecast.Tune("FOREIGN", 0.2)
-	tInd     = forecast.Tune("IND", 1)
-	tPool    = forecast.Tune("POOL", 1)
-	tCap     = forecast.Tune("CAP", 1)
-	tUnload  = forecast.Tune("UNLOAD", 1)
+// journal/gateways.md has the effect of these values.
+const (
+	// uplinkTrust is the probability that an uplink which is up has no long outage.
+	uplinkTrust = 0.95
+	// foreignShare is the part of a gateway's unknown files that precede a known one.
+	foreignShare = 0.1
+	// closingShare is the last part of a slot's capacity, over which a cohort's chance of it falls to zero.
+	closingShare = 0.3
+
+	// firstCopyBonus, times the congestion, raises the gain of a first copy, which alone adds to the work that keeps the uplinks busy.
+	firstCopyBonus = 2
 )
 
-// exitQueue is the schedule of one uplink.
-type exitQueue struct {
-	freeBytes forecast.Curve
-	// openShare is the probability that the selected cohort gets each slot.
-	openShare forecast.Curve
-	// absence is the probability that no holder has brought the selected cohort.
-	absence      forecast.Curve
-	wholeAbsence forecast.Curve
-	weight       float32
-}
+var certainty = forecast.Curve{1, 1, 1, 1, 1, 1, 1, 1}
 
+// booking divides the time of the uplinks among the cohorts, the most pressing first. A gateway whose next hours are taken
+// by older files is thus worth little to a new one, and one that would be idle is worth much. It is empty without a gateway.
 type booking struct {
-spare []forecast.Curve
-price float32
-	exits []exitQueue
-	// used has the exits at which the selected cohort may be present.
-	used      []int
-	poolShare forecast.Curve
+	// schedules is parallel to [forecast.Model.Exits].
+	schedules []uplinkSchedule
+	// reached has the schedules of the exits at which a holder of the located cohort is, or will call.
+	reached []*uplinkSchedule
+	// congestion is [forecast.Model.GetCongestion].
+	congestion float32
+	// cohortBytes is the size of that cohort.
+	cohortBytes float32
 }
 
-var ones = forecast.Curve{1, 1, 1, 1, 1, 1, 1, 1}
+// uplinkSchedule has one value for the slot that ends at each horizon.
+type uplinkSchedule struct {
+	*forecast.Exit
+	freeBytes forecast.Curve
+	// absence is the expected share of the located cohort that no holder has brought. wholeAbsence counts only the
+	// holders besides the peer that can complete it alone.
+	absence, wholeAbsence forecast.Curve
+	// slotBytes and arrival are buffers of [booking.bookCohort].
+	slotBytes, arrival float32
+}
 
-func (v *valuation) hasExits() bool { return len(v.model.Exits) > 0 && tBook > 0 }
+func (b *booking) hasExits() bool { return len(b.schedules) > 0 }
 
-func (v *valuation) resetBooking() {
-	v.exits = v.exits[:0]
+// resetBooking books a part of the bytes that each gateway stores besides cohorts, such as those of other stations.
+func (v *valuation) resetBooking(cohorts []cohort) {
+	v.schedules, v.reached, v.congestion = v.schedules[:0], v.reached[:0], v.model.GetCongestion()
+	if len(v.model.Exits) == 0 {
+		return
+	}
+	knownBytes := make([]float32, len(v.model.Nodes))
+	for i := range cohorts {
+		for _, holder := range cohorts[i].members {
+			knownBytes[holder.node] += cohorts[i].getBytes(holder.count)
+		}
+	}
 	for i := range v.model.Exits {
 		exit := &v.model.Exits[i]
-		q := exitQueue{freeBytes: exit.Bytes, absence: ones, wholeAbsence: ones}
-		foreignBytes := v.queues[exit.Node].foreignBytes / foreignShare * tForeign
-		for k := range q.freeBytes {
-			q.freeBytes[k] *= tCap
-			bytes := min(foreignBytes, q.freeBytes[k])
-			q.freeBytes[k], foreignBytes = q.freeBytes[k]-bytes, foreignBytes-bytes
+		s := uplinkSchedule{Exit: exit, absence: certainty, wholeAbsence: certainty}
+		foreignBytes := foreignShare * max(exit.QueueBytes-knownBytes[exit.Node], 0)
+		for k, bytes := range &exit.Bytes {
+			s.freeBytes[k], foreignBytes = max(bytes-foreignBytes, 0), max(foreignBytes-bytes, 0)
 		}
-		v.exits = append(v.exits, q)
+		v.schedules = append(v.schedules, s)
 	}
-	var total float32
-	for i := range v.model.Nodes {
-		if n := &v.model.Nodes[i]; n.Uplink == nil && int32(i) != v.model.Base {
-			for _, visits := range n.Reach.Exits {
-				v.exits[visits.Exit].weight += visits.Presence[5]
-				total += visits.Presence[5]
-			}
-		}
-	}
-	for i := range v.exits {
-		v.exits[i].weight /= max(total, 1e-6)
-	}
-	v.used = v.used[:0]
 }
 
+// computePresence returns the probability that a byte behind queuedBytes on a node is at an exit during each slot.
 func (v *valuation) computePresence(visits *forecast.ExitVisits, node int32, queuedBytes float32) (presence forecast.Curve) {
-	if v.model.Nodes[node].Uplink != nil {
-		return ones
+	if node == v.schedules[visits.Exit].Node {
+		return certainty
 	}
-	queue := 1 + tUnload*queuedBytes/v.directQueueRatio
 	for k, share := range &visits.Presence {
-		presence[k] = tVisit * share * visits.Bytes[k] / (visits.Bytes[k] + queue*share)
-		if share == 0 {
-			presence[k] = 0
+		if share > 0 {
+			presence[k] = visitTrust * share * visits.Bytes[k] / (visits.Bytes[k] + share*(1+queuedBytes/v.directQueueRatio))
 		}
 	}
 	return presence
 }
 
-// computeRisk returns the probability that the exit has not delivered by each horizon.
-func (q *exitQueue) computeRisk(absence *forecast.Curve) (risk forecast.Curve) {
-	var arrival float32
-	for k := range risk {
-		arrival = max(arrival, (1-absence[k])*q.openShare[k])
-		risk[k] = 1 - tTrust*arrival
-	}
-	return risk
-}
-
-// locateCohort finds the slots that are open to c, and the exits that its holders reach.
+// locateCohort finds the exits that the holders of c reach.
 func (v *valuation) locateCohort(c *cohort) {
-	for _, index := range v.used {
-		v.exits[index].absence, v.exits[index].wholeAbsence = ones, ones
+	for _, s := range v.reached {
+		s.absence, s.wholeAbsence = certainty, certainty
 	}
-	v.used, v.poolShare = v.used[:0], forecast.Curve{}
-	for i := range v.exits {
-		q, exit := &v.exits[i], &v.model.Exits[i]
-		var best float32
-		for k := range q.openShare {
-			q.openShare[k] = exit.Availability[k] * min(q.freeBytes[k]/(1+c.missingBytes+tSoft*exit.Bytes[k]), 1)
-			best = max(best, q.openShare[k])
-			v.poolShare[k] += q.weight * best
-		}
-	}
+	v.reached, v.cohortBytes = v.reached[:0], c.missingBytes
 	for i := range c.members {
 		holder := &c.members[i]
 		exits := v.model.Nodes[holder.node].Reach.Exits
 		for j := range exits {
-			q := &v.exits[exits[j].Exit]
-			if !slices.Contains(v.used, exits[j].Exit) {
-				v.used = append(v.used, exits[j].Exit)
+			s := &v.schedules[exits[j].Exit]
+			if !slices.Contains(v.reached, s) {
+				v.reached = append(v.reached, s)
 			}
-			share := float32(holder.count) / float32(c.missingCount)
 			for k, presence := range v.computePresence(&exits[j], holder.node, v.getQueueBytes(holder.node)) {
-				if q.absence[k] *= 1 - share*presence; holder.count == c.missingCount && holder.node != v.peer {
-					q.wholeAbsence[k] *= 1 - presence
+				s.absence[k] *= 1 - presence*float32(holder.count)/float32(c.missingCount)
+				if holder.count == c.missingCount && holder.node != v.peer {
+					s.wholeAbsence[k] *= 1 - presence
 				}
 			}
 		}
 	}
 }
 
-// bookCohort takes the slots of the located cohort.
-func (v *valuation) bookCohort(c *cohort) {
-	var arrivals [64]float32
-	previousRisk := float32(1)
-	for k := range forecast.Horizons {
-		risk, totalWeight := float32(1), float32(0)
-		var weights [64]float32
-		for i, index := range v.used {
-			q := &v.exits[index]
-			share := (1 - q.absence[k]) * q.openShare[k]
-			arrivals[i] = max(arrivals[i], share)
-			risk *= 1 - arrivals[i]
-			weights[i] = share * v.model.Exits[index].Bytes[k]
-			totalWeight += weights[i]
-		}
-		if totalWeight > 0 {
-			for i, index := range v.used {
-				q := &v.exits[index]
-				q.freeBytes[k] = max(q.freeBytes[k]-c.missingBytes*(previousRisk-risk)*(weights[i]/totalWeight), 0)
-			}
-		}
-		previousRisk = risk
-	}
+// computeOpening returns the probability that s has time for the located cohort in slot k.
+func (b *booking) computeOpening(s *uplinkSchedule, k int) float32 {
+	return s.Availability[k] * min(s.freeBytes[k]/(1+b.cohortBytes+closingShare*s.Bytes[k]), 1)
 }
 
-// computeAddedArrival returns the probability that node delivers the located cohort if no whole holder's visit of an exit does.
-func (v *valuation) computeAddedArrival(node int32, queuedBytes float32, isWhole bool) (arrival forecast.Curve) {
-	reach, risk := &v.model.Nodes[node].Reach, ones
-	for j := 0; j < len(reach.Exits) && !isWhole; j++ {
-		q := &v.exits[reach.Exits[j].Exit]
-		absence := q.wholeAbsence
-		for k, presence := range v.computePresence(&reach.Exits[j], node, queuedBytes) {
-			absence[k] *= 1 - presence
-		}
-		before, after := q.computeRisk(&q.wholeAbsence), q.computeRisk(&absence)
-		for k := range risk {
-			risk[k] *= after[k] / before[k]
+// computeExitRisk returns the probability that s has not delivered the located cohort by each horizon.
+func (b *booking) computeExitRisk(s *uplinkSchedule, absence *forecast.Curve) (risk forecast.Curve) {
+	var arrival float32
+	for k := range risk {
+		arrival = max(arrival, (1-absence[k])*b.computeOpening(s, k))
+		risk[k] = 1 - uplinkTrust*arrival
+	}
+	return risk
+}
+
+// computeWholeExitRisk returns the probability that no exit has delivered the located cohort from a whole copy besides the peer's.
+func (b *booking) computeWholeExitRisk() forecast.Curve {
+	total := certainty
+	for _, s := range b.reached {
+		for k, risk := range b.computeExitRisk(s, &s.wholeAbsence) {
+			total[k] *= risk
 		}
 	}
-	indirect, indirectQueue := &reach.Indirect, 1+queuedBytes/v.indirectQueueRatio
-	for k := range arrival {
-		handOff := tInd * v.queues[node].handOffTrust * indirect.Probability[k] * indirect.Bytes[k] / (indirect.Bytes[k] + indirectQueue)
-if node == v.peer {
-handOff = min(handOff*tPeerInd/tInd, 0.95)
+	return total
 }
-		arrival[k] = 1 - risk[k]*(1-handOff*(1-tPool+tPool*v.poolShare[k]))
+
+// computeAddedArrival returns the share of that risk which the exits of node remove. Two vehicles that are
+// bound for one gateway share its queue and its outages, so the second adds little.
+func (v *valuation) computeAddedArrival(node int32, queuedBytes float32) (arrival forecast.Curve) {
+	exits := v.model.Nodes[node].Reach.Exits
+	for j := range exits {
+		s := &v.schedules[exits[j].Exit]
+		absence := s.wholeAbsence
+		for k, presence := range v.computePresence(&exits[j], node, queuedBytes) {
+			absence[k] *= 1 - presence
+		}
+		before, after := v.computeExitRisk(s, &s.wholeAbsence), v.computeExitRisk(s, &absence)
+		for k := range arrival {
+			arrival[k] = 1 - (1-arrival[k])*after[k]/before[k]
+		}
 	}
 	return arrival
 }
 
-var tSamples = forecast.Tune("SAMPLES", 1)
-var tUp = forecast.Tune("UP", 0)
-var tUpCap = forecast.Tune("UPCAP", 24)
-var tUpW = forecast.Tune("UPW", 1)
-
-func (p *planner) computeWaitElsewhere(c *cohort) float32 {
-	hours := tUpCap
-	for i := range c.members {
-		m := &c.members[i]
-		if u := p.model.Nodes[m.node].Uplink; u != nil && m.node != p.valuation.self && u.IsUp() {
-			share := float32(m.count) / float32(c.missingCount)
-			hours = min(hours, share*u.QueueBytes/u.BytesPerHour+(1-share)*tUpCap)
+// bookCohort takes the time that the located cohort is expected to need. Exits that have it at once share it by their rates.
+func (b *booking) bookCohort() {
+	for _, s := range b.reached {
+		s.arrival = 0
+	}
+	previousRisk := float32(1)
+	for k := range forecast.Horizons {
+		risk, totalBytes := float32(1), float32(0)
+		for _, s := range b.reached {
+			share := (1 - s.absence[k]) * b.computeOpening(s, k)
+			s.arrival, s.slotBytes = max(s.arrival, share), share*s.Bytes[k]
+			risk, totalBytes = risk*(1-s.arrival), totalBytes+s.slotBytes
 		}
-	}
-	return tUpW * hours
-}
-
-// planUplink ranks by the booked wait.
-func (p *planner) planUplink() {
-	v := &p.valuation
-	p.beginValuation(p.contact)
-	for _, c := range p.snapshot.sortByPrecedence() {
-		v.enqueueCohort(c)
-		v.locateCohort(c)
-		if c.demand.Count > 0 {
-			risk := ones
-			for _, index := range v.used {
-				if v.model.Exits[index].Node != v.self {
-					for k, r := range v.exits[index].computeRisk(&v.exits[index].absence) {
-						risk[k] *= r
-					}
-				}
-			}
-			var hours float32
-			for k := 1; k < len(risk); k++ {
-				hours += (risk[k] + risk[k-1]) / 2 * (min(v.stretch*forecast.Horizons[k], tUpCap) - min(v.stretch*forecast.Horizons[k-1], tUpCap))
-			}
-			class := scheduler.ClassGain
-			if c.priority == manifest.PriorityUrgent {
-				class = scheduler.ClassUrgent
-			}
-			p.queueCohort(c, class, reasonDelivery, c.getPrecedence()+tUpW*hours)
-		}
-		v.bookCohort(c)
-	}
-}
-
-var tLambda = forecast.Tune("LAMBDA", 0)
-var tUnf = forecast.Tune("UNF", 1)
-var tPrice = forecast.Tune("PRICE", 1)
-var tPeerInd = forecast.Tune("PIND", 1)
-var tRunway = forecast.Tune("RUNWAY", 0)
-var tMinGain = forecast.Tune("MINGAIN", 0)
-
-func (v *valuation) priceUplinks(cohorts []*cohort) {
-	if !v.hasExits() || tLambda == 0 {
-		return
-	}
-	var age forecast.Mean
-	for _, c := range cohorts {
-		v.enqueueCohort(c)
-		v.locateCohort(c)
-		v.bookCohort(c)
-		age.Add(c.ageHours, c.missingBytes)
-	}
-	v.spare = v.spare[:0]
-	for i := range v.exits {
-		var spare forecast.Curve
-		for k := range spare {
-			spare[k] = v.exits[i].freeBytes[k] / (1 + v.model.Exits[i].Bytes[k])
-			if u := v.model.Nodes[v.model.Exits[i].Node].Uplink; u != nil && tRunway > 0 {
-				r := u.QueueBytes / u.BytesPerHour / tRunway
-				spare[k] = 1 / (1 + r*r)
+		for _, s := range b.reached {
+			if s.slotBytes > 0 {
+				s.freeBytes[k] = max(s.freeBytes[k]-b.cohortBytes*(previousRisk-risk)*(s.slotBytes/totalBytes), 0)
 			}
 		}
-		v.spare = append(v.spare, spare)
+		previousRisk = risk
 	}
-	for i := range v.queues {
-		v.queues[i].bytes = 0
-	}
-	v.resetBooking()
-	v.price = 0
-	for _, cost := range v.computeCosts(age.Get(0)) {
-		v.price += tLambda * cost
-	}
-}
-
-func (v *valuation) computeRelief() (relief float32) {
-	if !v.hasExits() || tLambda == 0 {
-		return 0
-	}
-	reach := &v.model.Nodes[v.peer].Reach
-	for j := range reach.Exits {
-		q := &v.exits[reach.Exits[j].Exit]
-		absence := q.wholeAbsence
-		for k, presence := range v.computePresence(&reach.Exits[j], v.peer, v.peerQueueWeight*v.queues[v.peer].bytes) {
-			absence[k] *= 1 - presence
-		}
-		before, after := q.computeRisk(&q.wholeAbsence), q.computeRisk(&absence)
-		var previous, sum float32
-		for k := range before {
-			added := 1 - after[k]/before[k]
-			sum += max(added-previous, 0) * v.spare[reach.Exits[j].Exit][k] * v.wholeRisk[k] * v.shortfall[k]
-			previous = max(previous, added)
-		}
-		relief = max(relief, sum)
-	}
-	return v.price * relief
 }

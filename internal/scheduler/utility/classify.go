@@ -51,10 +51,6 @@ func (p *planner) makePlan() {
 	p.disk = p.measurePeerDisk()
 	p.unpricedReason = p.findUnpricedReason(contactBytes)
 
-if tUp == 2 && p.contact.IsUplink() {
-p.planUplink()
-return
-}
 	if p.unpricedReason == reasonDelivery || p.unpricedReason == reasonIdleLink {
 		for _, cohort := range p.snapshot.listForQueueing() {
 			p.queueByAge(cohort)
@@ -62,22 +58,16 @@ return
 		return
 	}
 	p.beginValuation(c)
-v.priceUplinks(p.snapshot.sortByPrecedence())
 	p.disk.intakeBytes = p.model.Nodes[v.peer].Reach.IntakeBytes
 	if p.isStation() {
 		p.disk.intakeBytes = 0
 	}
 	for _, cohort := range p.snapshot.sortByPrecedence() {
 		v.enqueueCohort(cohort)
-		if v.hasExits() {
-			v.locateCohort(cohort)
-		}
-		if cohort.demand.Count > 0 {
+		if v.locateCohort(cohort); cohort.demand.Count > 0 {
 			p.queueByGain(cohort)
 		}
-		if v.hasExits() {
-			v.bookCohort(cohort)
-		}
+		v.bookCohort()
 	}
 }
 
@@ -121,10 +111,6 @@ func (p *planner) queueByAge(c *cohort) {
 	if c.priority == manifest.PriorityUrgent {
 		class = scheduler.ClassUrgent
 	}
-	if tUp == 1 && p.contact.IsUplink() {
-		p.queueCohort(c, class, p.unpricedReason, c.getPrecedence()+p.computeWaitElsewhere(c))
-		return
-	}
 	carrierCount := 0
 	for i := range c.members {
 		if p.getHopCount(c.members[i].node) == 1 {
@@ -145,17 +131,15 @@ func (p *planner) queueByGain(c *cohort) {
 		return
 	}
 	reason := p.getGainReason(c)
-if reason == reasonFirstCopy {
-gain *= tFirst
-}
+	if reason == reasonFirstCopy {
+		gain *= 1 + firstCopyBonus*v.congestion
+	}
 	if c.isNewestFirst {
 		gain = roundGain(gain)
 	}
-if p.isStation() || gain >= tMinGain {
 	p.queueCohort(c, scheduler.ClassGain, reason, gain)
-}
 	if complement != whole && !complement.IsEmpty() {
-		if complementGain := v.computeGain(complement); complementGain > max(gain, tMinGain) {
+		if complementGain := v.computeGain(complement); complementGain > gain {
 			p.queueCohort(c, scheduler.ClassGain, reasonComplement, complementGain)
 		}
 	}

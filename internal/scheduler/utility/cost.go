@@ -42,7 +42,7 @@ func (m *costModel) computeCosts(ageHours float32) (costs forecast.Curve) {
 	saturationHours := m.saturationHours*float32(math.Sqrt(float64(m.stretch))) + knownAgeWeight*max(ageHours-m.baseReportHours, 0)
 	for k, hours := range &forecast.Horizons {
 		age := computeSoftMinimum(1+ageHours+m.stretch*hours, saturationHours)
-		costs[k] = m.weights[k] * computePower(age, tExp)
+		costs[k] = m.weights[k] * computePower(age, m.ageExponent)
 	}
 	return costs
 }

@@ -16,7 +16,7 @@ type peerDisk struct {
 }
 
 func (p *planner) measurePeerDisk() peerDisk {
-	d := peerDisk{fullPrice: tPrice*p.parameters.fullDiskPrice, quotaBytes: float32(max(p.contact.PeerUsage().QuotaBytes, 1))}
+	d := peerDisk{fullPrice: p.parameters.fullDiskPrice, quotaBytes: float32(max(p.contact.PeerUsage().QuotaBytes, 1))}
 	for i := range p.snapshot.cohorts {
 		c := &p.snapshot.cohorts[i]
 		d.pendingBytes += c.missingBytes

@@ -42,8 +42,6 @@ type holderQueue struct {
 	// A cohort's bytes are divided among its holders in proportion to their weights.
 	weight float32
 	bytes  float32
-	// foreignBytes is the part of a gateway's queue that this node knows no files of.
-	foreignBytes float32
 	// handOffTrust is the share of the node's indirect path that counts.
 	handOffTrust float32
 }
@@ -64,8 +62,7 @@ func (v *valuation) reset(p *parameters, baseReportHours float32, cohorts []coho
 		}
 		v.queues = append(v.queues, holderQueue{weight: meanArrival * meanArrival, handOffTrust: v.chooseTrust(int32(i))})
 	}
-	v.measureForeignQueues(cohorts)
-	v.resetBooking()
+	v.resetBooking(cohorts)
 	// Any byte that this node sends advances its whole queue, so each counts as the last of it. By its own
 	// position, the newest file would gain most.
 	for i := range cohorts {
@@ -113,45 +110,42 @@ func (v *valuation) getQueueBytes(node int32) float32 {
 
 // computeArrival returns the probability that a byte behind queuedBytes on node has reached the base. A
 // copy thus counts only as far as its carrier will have time to unload it.
-func (v *valuation) computeArrival(node int32, queuedBytes float32) (arrival forecast.Curve) {
+func (v *valuation) computeArrival(node int32, queuedBytes float32) forecast.Curve {
+	arrival := v.computeHandOffArrival(node, queuedBytes)
 	if v.hasExits() {
-		return v.computeAddedArrival(node, queuedBytes, false)
-	}
-	direct, indirect := &v.model.Nodes[node].Reach.Direct, &v.model.Nodes[node].Reach.Indirect
-	directQueue, indirectQueue := 1+queuedBytes/v.directQueueRatio, 1+queuedBytes/v.indirectQueueRatio
-	handOffTrust := v.queues[node].handOffTrust
-	if v.model.Nodes[node].Uplink != nil {
-		for k := range arrival {
-			arrival[k] = uplinkTrust*direct.Probability[k]*computeUplinkArrival(direct.Bytes[k], queuedBytes+v.queues[node].foreignBytes) +
-				handOffTrust*indirect.Probability[k]*indirect.Bytes[k]/(indirect.Bytes[k]+indirectQueue)
+		for k, added := range v.computeAddedArrival(node, queuedBytes) {
+			arrival[k] += added * (1 - arrival[k])
 		}
 		return arrival
 	}
+	direct, directQueue := &v.model.Nodes[node].Reach.Direct, 1+queuedBytes/v.directQueueRatio
 	for k := range arrival {
-		arrival[k] = visitTrust*direct.Probability[k]*direct.Bytes[k]/(direct.Bytes[k]+directQueue) +
-			handOffTrust*indirect.Probability[k]*indirect.Bytes[k]/(indirect.Bytes[k]+indirectQueue)
+		arrival[k] += visitTrust * direct.Probability[k] * direct.Bytes[k] / (direct.Bytes[k] + directQueue)
 	}
 	return arrival
 }
 
-// selectCohort finds what becomes of c if the peer gets nothing more of it.
+// computeHandOffArrival returns the part of [valuation.computeArrival] that needs another relay.
+func (v *valuation) computeHandOffArrival(node int32, queuedBytes float32) (arrival forecast.Curve) {
+	indirect, indirectQueue, trust := &v.model.Nodes[node].Reach.Indirect, 1+queuedBytes/v.indirectQueueRatio, v.queues[node].handOffTrust
+	if node != v.peer { // No booking delays a hand-off in the forecast.
+		trust *= 1 - v.congestion
+	}
+	for k := range arrival {
+		arrival[k] = trust * indirect.Probability[k] * indirect.Bytes[k] / (indirect.Bytes[k] + indirectQueue)
+	}
+	return arrival
+}
+
+// selectCohort follows locateCohort. It finds what becomes of c if the peer gets nothing more of it.
 func (v *valuation) selectCohort(c *cohort) {
 	v.cohort = c
 	v.costs = v.computeCosts(c.ageHours)
-	queueWeight := v.peerQueueWeight
-	if v.model.Nodes[v.peer].Uplink != nil {
-		queueWeight = 1
-	}
-	v.peerArrival = v.computeArrival(v.peer, queueWeight*v.queues[v.peer].bytes)
+	v.peerArrival = v.computeArrival(v.peer, v.peerQueueWeight*v.queues[v.peer].bytes)
 	for k, hours := range &forecast.Horizons {
-		v.peerArrival[k] += min(tUnf * unforeseenRate * hours, 0.5)*(1-v.peerArrival[k])
-		v.wholeRisk[k] = 1
+		v.peerArrival[k] += unforeseenRate * hours
 	}
-	for _, index := range v.used {
-		for k, risk := range v.exits[index].computeRisk(&v.exits[index].wholeAbsence) {
-			v.wholeRisk[k] *= risk
-		}
-	}
+	v.wholeRisk = v.computeWholeExitRisk()
 	v.peerIndexes = piece.IndexSet{}
 	v.fragments.reset()
 	for i := range c.members {
@@ -160,12 +154,11 @@ func (v *valuation) selectCohort(c *cohort) {
 			v.peerIndexes = holder.indexes
 			continue
 		}
-		var arrival forecast.Curve
-		if v.hasExits() {
-			arrival = v.computeAddedArrival(holder.node, v.getQueueBytes(holder.node), holder.count == c.missingCount)
-		} else {
-			arrival = v.computeArrival(holder.node, v.getQueueBytes(holder.node))
+		computeArrival := v.computeArrival
+		if v.hasExits() && holder.count == c.missingCount { // wholeRisk has its visits
+			computeArrival = v.computeHandOffArrival
 		}
+		arrival := computeArrival(holder.node, v.getQueueBytes(holder.node))
 		if holder.count < c.missingCount {
 			v.fragments.addHolding(holder.indexes, &arrival)
 			continue
@@ -208,7 +201,6 @@ func (v *valuation) computeGain(indexes piece.IndexSet) (gain float32) {
 	}
 	if v.peerIndexes.Len()+indexes.Len() >= v.cohort.missingCount {
 		gain += v.outageRisk * (v.firstCopyGain - gain)
-gain += v.computeRelief()
 	}
 	gain *= 1 + savedContactWeight*v.resendRisk
 	return v.cohort.getWeight() * gain * float32(v.cohort.missingCount) / float32(indexes.Len())

@@ -8,10 +8,6 @@ import (
 
 // journal/gateways.md has the effect of these values.
 const (
-	// uplinkTrust is the probability that an uplink which is up has no long outage.
-	uplinkTrust = 0.95
-	// foreignShare is the part of a gateway's unknown files that precede a known one.
-	foreignShare = 0.5
 	// uplinkPlanHours is the link time for which a gateway plans.
 	uplinkPlanHours = 1
 	// shortQueueSeconds is the queue of an uplink that no vehicle can overtake.
@@ -26,22 +22,6 @@ func computeUplinkArrival(capacityBytes, queuedBytes float32) float32 {
 	}
 	ratio := min(queuedBytes/capacityBytes, 1e6)
 	return 1 / (1 + ratio*ratio)
-}
-
-// measureForeignQueues finds the bytes that each gateway stores besides cohorts, such as those of other stations.
-func (v *valuation) measureForeignQueues(cohorts []cohort) {
-	hasGateway := false
-	for i := range v.queues {
-		if uplink := v.model.Nodes[i].Uplink; uplink != nil {
-			v.queues[i].foreignBytes, hasGateway = foreignShare*uplink.QueueBytes, true
-		}
-	}
-	for i := 0; i < len(cohorts) && hasGateway; i++ {
-		for _, holder := range cohorts[i].members {
-			q := &v.queues[holder.node]
-			q.foreignBytes = max(q.foreignBytes-foreignShare*cohorts[i].getBytes(holder.count), 0)
-		}
-	}
 }
 
 // getOwnUplink returns the model of the contact's link if that is a gateway's uplink, and otherwise nil.

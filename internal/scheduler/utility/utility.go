@@ -5,7 +5,7 @@
 //  1. Package forecast estimates, for each node, when and how much it can bring to the base.
 //  2. cohort.go groups the files in flight by their holders.
 //  3. gain.go queues the cohorts on their holders, oldest first, and compares the probability that each is
-//     late with and without a copy on the peer. cost.go prices that lateness.
+//     late with and without a copy on the peer. booking.go queues them on the uplinks, and cost.go prices that lateness.
 //  4. classify.go gives each cohort a class and a reason, and planner.go proposes them in that order.
 //
 // Link time has no price, because a worse transfer only follows the better ones. Only the peer's disk has one.
@@ -91,7 +91,7 @@ func (p *policy) fitModel(c *scheduler.Contact) {
 func (p *policy) beginValuation(c *scheduler.Contact) {
 	v := &p.valuation
 	if !p.hasReach {
-		p.model.EstimateReach(p.scheduler.Random(), p.parameters.sampleCount*int(tSamples), [2]int32{v.self, v.peer})
+		p.model.EstimateReach(p.scheduler.Random(), p.parameters.sampleCount, [2]int32{v.self, v.peer})
 		p.hasReach = true
 	}
 	v.reset(p.parameters, convertToHours(c.Now()-p.scheduler.GetLastReportTime(p.scheduler.BaseID(), c.Now())), p.snapshot.cohorts)
