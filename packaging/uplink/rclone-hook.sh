@@ -82,18 +82,45 @@ probe_remote() {
     done
 }
 
+# Prints the local directories behind a remote such as union, combine or crypt. Only rclone's log names them.
+list_local_upstreams() {
+    log=$(env -u RCLONE_LOG_FILE -u RCLONE_LOG_LEVEL -u RCLONE_VERBOSE -u RCLONE_QUIET -u RCLONE_USE_JSON_LOG -u RCLONE_SYSLOG \
+        rclone backend features -vv -- "$prefix" 2>&1 >/dev/null) || return
+    printf '%s\n' "$log" | sed -n 's/^.*Creating backend with remote "\(.*\)"$/\1/p' | sed 's/\\\(["\\]\)/\1/g' | while IFS= read -r upstream; do
+        upstream_features=$(rclone backend features -- "$upstream") || exit
+        print_local_root "$upstream_features"
+    done
+}
+
+# Prints the directory of the remote that has the features $1, if that is a mounted file system.
+print_local_root() {
+    case $1 in *'"IsLocal": true'*) ;; *) return 0 ;; esac
+    printf '%s\n' "$1" | sed -n 's/^[[:space:]]*"Root": "\(.*\)",$/\1/p' |
+        sed -e 's/\\u0026/\&/g' -e 's/\\u003c/</g' -e 's/\\u003e/>/g' -e 's/\\\(["\\]\)/\1/g'
+}
+
+# Syncs each file system behind the remote, because the remote chooses the disk and the name of an upload.
+sync_local_upstreams() {
+    directories=$(list_local_upstreams)
+    printf '%s\n' "$directories" | while IFS= read -r directory; do
+        [ -n "$directory" ] || continue
+        until [ -d "$directory/" ]; do directory=${directory%/*}; done # A union creates it only on the disk that it chooses.
+        sync -f "$directory/"
+    done
+}
+
 # Sets remote_type to "tree", to "local" for a mounted disk, to "bucket" if a file and a directory can have one name, or to "append-only".
-# The last is not cached, because the remote's permissions may change.
+# "overlay" is a tree with local disks behind it. "append-only" is not cached, because the remote's permissions may change.
 identify_remote() {
     remote_type=$(cat -- "$cache_path" 2>/dev/null) || true
-    case $remote_type in tree | local | bucket) return ;; esac
+    case $remote_type in tree | local | overlay | bucket) return ;; esac
     remote_type=append-only
     probe_remote || return 0
     features=$(rclone backend features -- "$prefix")
     case $features in
     *'"BucketBased": true'*) remote_type=bucket ;;
     *'"IsLocal": true'*) remote_type=local ;;
-    *) remote_type=tree ;;
+    *) remote_type=tree && directories=$(list_local_upstreams) && [ -z "$directories" ] || remote_type=overlay ;;
     esac
     { echo "$remote_type" >"$cache_path"; } 2>/dev/null || true
 }
@@ -184,9 +211,11 @@ sync_entry() {
 # rclone's local backend calls no fsync, and syncfs does not reach the server of a FUSE mount.
 sync_local_remote() {
     features=$(rclone backend features -- "$prefix")
-    case $features in *'"IsLocal": true'*) ;; *) return 0 ;; esac
-    local_root=$(printf '%s\n' "$features" | sed -n 's/^[[:space:]]*"Root": "\(.*\)",$/\1/p' |
-        sed -e 's/\\u0026/\&/g' -e 's/\\u003c/</g' -e 's/\\u003e/>/g' -e 's/\\\(["\\]\)/\1/g')
+    local_root=$(print_local_root "$features")
+    if [ -z "$local_root" ]; then
+        sync_local_upstreams
+        return
+    fi
     if [ ! -d "$local_root" ]; then
         echo "$0: cannot sync $prefix, because rclone encodes a character of its directory $local_root" >&2
         return 1
@@ -205,7 +234,8 @@ sync_local_remote() {
     sync_entry "$local_root/$upload_path"
 }
 
-cache_path=rclone-hook.$(printf %s "$prefix" | cksum | cut -d ' ' -f 1).cache
+# The 2 separates it from the cache of release 0.4.0, which takes an overlay for a tree.
+cache_path=rclone-hook.$(printf 2%s "$prefix" | cksum | cut -d ' ' -f 1).cache
 identify_remote
 if [ "$remote_type" != append-only ]; then
     rclone copyto --copy-links --ignore-times -- "$link_directory/file" "$partial_copy"
@@ -217,7 +247,7 @@ if ! publish_upload && ! { move_conflicting_entry && publish_upload; }; then
     [ "$remote_type" = append-only ] || ! rclone lsjson --stat --retries 1 -- "$partial_copy" >/dev/null 2>&1 || rm -f -- "$cache_path"
     exit 1
 fi
-case $remote_type in local | append-only) sync_local_remote ;; esac
+case $remote_type in local | overlay | append-only) sync_local_remote ;; esac
 
 # The deletion is retried only after an outage. If the remote answers, the copy is absent or may not be deleted.
 [ "${COURIER_REPLACES_GROWING-}" != true ] || rclone deletefile --retries 1 -- "$growing_copy" ||
