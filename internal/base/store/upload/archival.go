@@ -103,8 +103,9 @@ func (a *archivalProgress) adoptEarlierResult(entry *history.Entry) (isAdopted b
 
 // recordResult archives entry if isUploaded, together with its duplicates, its earlier copies and the files that those repeat.
 // A duplicate gets the result of the file that has its content.
-func (a *archivalProgress) recordResult(entry *history.Entry, isUploaded bool) error {
-	copies, err := a.notifier.history.ListCopies(entry.ContentKey())
+func (a *archivalProgress) recordResult(entry *history.Entry, isUploaded bool) (err error) {
+	var copies []*history.Entry
+	a.notifier.withoutLock(func() { copies, err = a.notifier.history.ListCopies(entry.ContentKey()) }) // No other run has this path.
 	var ids, repeatedIDs []manifest.FileID
 	isArchived, isExempt := isUploaded, false
 	for _, other := range copies {
@@ -120,7 +121,9 @@ func (a *archivalProgress) recordResult(entry *history.Entry, isUploaded bool) e
 	}
 	if isArchived {
 		a.archived = a.archived.Union(custody.NewIDSet(append(ids, repeatedIDs...)...))
-		a.notifier.options.Restore.ChangeResendRequests(custody.IDSet{}, custody.NewIDSet(repeatedIDs...))
+		if len(repeatedIDs) > 0 {
+			a.notifier.options.Restore.ChangeResendRequests(custody.IDSet{}, custody.NewIDSet(repeatedIDs...))
+		}
 	} else if isExempt && entry.Outcome == history.Duplicate {
 		a.exempt = a.exempt.Union(custody.NewIDSet(entry.ID))
 	}

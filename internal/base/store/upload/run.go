@@ -82,12 +82,13 @@ func (r *run) notifyFile(ctx context.Context) error {
 		var location tree.Path
 		var isIntact bool
 		var err error
-		r.withoutLock(func() { location, isIntact, err = r.deliveries.FindDelivered(entry) })
-		if err != nil {
-			return err
-		}
 		notification := Notification{Entry: entry}
-		if notification.IsCurrent, err = r.deliveries.CheckCurrent(entry, location); err != nil {
+		r.withoutLock(func() {
+			if location, isIntact, err = r.deliveries.FindDelivered(entry); err == nil {
+				notification.IsCurrent, err = r.deliveries.CheckCurrent(entry, location)
+			}
+		})
+		if err != nil {
 			return err
 		}
 		defer r.monitor.StopWatch()
