@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"courier/internal/api"
 	"courier/internal/base/events"
 	"courier/internal/custody"
@@ -124,13 +126,15 @@ func (s *Service) streamEvents(ctx context.Context, query api.EventQuery, emit f
 	}
 	for {
 		changed := s.feed.Observe()
+		var emitter errgroup.Group // encodes one group while the next is described
 		cursor, err = s.feed.Read(ctx, cursor, func(group []events.Event) error {
 			described, err := s.describeEvents(group)
-			if err != nil {
-				return err
+			if err = cmp.Or(emitter.Wait(), err); err == nil {
+				emitter.Go(func() error { return emit(described) })
 			}
-			return emit(described)
+			return err
 		})
+		err = cmp.Or(emitter.Wait(), err)
 		if errors.Is(err, events.ErrInvalidCursor) {
 			return api.MarkError(err, api.ErrInvalidCursor)
 		} else if err != nil || !query.Follows {
