@@ -5,21 +5,25 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"courier/internal/base/store"
 	"courier/internal/base/store/upload"
 	"courier/internal/base/uploader"
+	"courier/internal/base/uploader/transfer"
 	"courier/internal/monitor/hook"
 	"courier/internal/role"
 	"courier/internal/storage/vfs"
 )
 
 // configureArchiving sets up the delivery hook or the uploader, if the base has one. directory is the absolute node directory.
-func (s *Service) configureArchiving(options *upload.Hook, directory string) (err error) {
+func (s *Service) configureArchiving(options *store.Options, directory string) (err error) {
 	switch settings := s.Config.Upload; {
 	case settings != nil:
 		s.uploader, err = uploader.New(uploader.Options{
 			Settings: settings.ResolvePaths(directory), FS: s.FS, Logger: s.Logger, ProgressDirectory: filepath.Join(directory, role.StoreDirectoryName, "upload-parts"),
-			FleetID:           fmt.Sprintf("%.6x", s.Identity.BasePublicKey.Bytes()),
-			ConfirmLeadership: func() error { return vfs.ConfirmLeadership(s.FS) },
+			Environment: transfer.Environment{
+				FleetID: fmt.Sprintf("%.6x", s.Identity.BasePublicKey.Bytes()), RestoredAt: options.GetRestoredAt(),
+				ConfirmLeadership: func() error { return vfs.ConfirmLeadership(s.FS) },
+			},
 		})
 		if err != nil {
 			return err

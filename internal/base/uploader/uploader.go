@@ -33,10 +33,9 @@ type Options struct {
 	FS       vfs.FS
 	// ProgressDirectory has one file for each unfinished upload of a large file. It is created on demand.
 	ProgressDirectory string
-	// FleetID and ConfirmLeadership are those of [transfer.Environment].
-	FleetID           string
-	ConfirmLeadership func() error
-	Logger            *slog.Logger
+	// Environment gets its dialer from [New].
+	transfer.Environment
+	Logger *slog.Logger
 }
 
 // An Uploader is safe for concurrent use, except for files whose paths overlap.
@@ -62,7 +61,8 @@ func New(options Options) (*Uploader, error) {
 		return nil, err
 	}
 	u := &Uploader{options: options, dialer: &transfer.Dialer{}, window: transfer.NewWindow(), running: map[*transfer.Progress]bool{}}
-	environment := transfer.Environment{Dialer: u.dialer, ConfirmLeadership: options.ConfirmLeadership, FleetID: options.FleetID}
+	environment := options.Environment
+	environment.Dialer = u.dialer
 	if target.Scheme == config.SchemeS3 {
 		u.remote = s3remote.New(options.Settings, target, environment)
 	} else {

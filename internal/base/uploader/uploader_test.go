@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"courier/internal/base/store/upload"
+	"courier/internal/base/uploader/transfer"
 	"courier/internal/base/uploader/uploadertest"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -41,10 +42,11 @@ func requireSuccess(t *testing.T, err error) {
 type remoteTest struct {
 	*testing.T
 	uploadertest.Remote
-	proxy     *uploadertest.Proxy
-	directory string
-	uploader  *Uploader
-	sequence  uint32
+	proxy      *uploadertest.Proxy
+	directory  string
+	uploader   *Uploader
+	sequence   uint32
+	restoredAt time.Time
 }
 
 func newRemoteTest(t *testing.T, server uploadertest.Server) *remoteTest {
@@ -56,8 +58,8 @@ func newRemoteTest(t *testing.T, server uploadertest.Server) *remoteTest {
 
 func (x *remoteTest) startUploader(confirmLeadership func() error) *Uploader {
 	u, err := New(Options{
-		Settings: x.Settings, FS: vfs.OS, ProgressDirectory: filepath.Join(x.directory, "parts"), FleetID: "fleet",
-		ConfirmLeadership: confirmLeadership, Logger: slog.New(slog.DiscardHandler),
+		Settings: x.Settings, FS: vfs.OS, ProgressDirectory: filepath.Join(x.directory, "parts"),
+		Environment: transfer.Environment{FleetID: "fleet", RestoredAt: x.restoredAt, ConfirmLeadership: confirmLeadership}, Logger: slog.New(slog.DiscardHandler),
 	})
 	requireSuccess(x.T, err)
 	x.Cleanup(u.Close)
@@ -316,14 +318,24 @@ func testDamageInTransit(x *remoteTest) {
 	}
 }
 
+// testOtherBase lets a base continue after its replacement has uploaded a version that it has never seen.
 func testOtherBase(x *remoteTest) {
-	if x.Directory != "" {
-		x.Skip("SFTP stores no version")
-	}
-	older, newer := x.deliver("log", "older"), x.deliver("log", "newer")
+	older, newer, replaced := x.deliver("log", "older"), x.deliver("log", "newer"), x.uploader
 	older.IsDelivered = func(id manifest.FileID) bool { return id == older.ID }
-	x.upload(newer, older)
-	x.expectFiles("files/north/log", "newer", "versions/late/north/*-log", "older")
+	x.upload(x.deliver("before", "1"))
+	x.restoredAt = time.Unix(1_800_000_000, 0)
+	x.uploader = x.startUploader(func() error { return nil })
+	x.upload(newer)
+	err := replaced.UploadFile(x.Context(), older, false)
+	requireSuccess(x.T, replaced.UploadFile(x.Context(), x.deliver("after", "2"), false))
+	expected := []string{"files/north/log", "newer", "files/north/before", "1", "files/north/after", "2"}
+	if x.Directory == "" {
+		requireSuccess(x.T, err)
+		expected = append(expected, "versions/late/north/*-log", "older")
+	} else if err == nil || !strings.Contains(err.Error(), "a restored copy") {
+		x.Errorf("the upload of the older version returned %v, expected a refusal", err)
+	}
+	x.expectFiles(expected...)
 }
 
 func testConcurrency(x *remoteTest) {

@@ -87,7 +87,7 @@ func (u *upload) prepareBackup(ctx context.Context, name string, info fs.FileInf
 // displaceEntry moves a file or a directory to versions/. Its path leads through the directory of the session, which a later leader removes.
 func (u *upload) displaceEntry(ctx context.Context, client *sftp.Client, name string, info fs.FileInfo) error {
 	backupName, err := u.prepareBackup(ctx, name, info)
-	if err := errors.Join(err, u.environment.ConfirmLeadership()); err != nil {
+	if err := errors.Join(err, u.confirmReplacement()); err != nil {
 		return err
 	}
 	if info.IsDir() {

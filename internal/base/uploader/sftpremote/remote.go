@@ -1,7 +1,8 @@
 // Package sftpremote uploads to a directory of an SFTP server.
 //
 // A file is written in partial/SESSION/ and renamed. Each process has its own SESSION, and removes those of the others
-// before its first upload, so the rename of a deposed leader finds no file.
+// before its first upload, so the rename of a deposed leader finds no file. A base that finds the session of one that was
+// restored later replaces nothing, because SFTP stores no version with a file.
 package sftpremote
 
 import (
@@ -16,6 +17,7 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -46,7 +48,8 @@ type Remote struct {
 	// root is absolute. The first Prepare that succeeds sets it.
 	root         string
 	hasChecksums atomic.Bool
-	abandoned    sync.Map // the IDs of the uploads that an outage has kept from being aborted
+	successor    atomic.Pointer[string] // the session of a base that was restored later than this one
+	abandoned    sync.Map               // the IDs of the uploads that an outage has kept from being aborted
 
 	checksums, largeChecksums batcher[string]
 	directorySyncs            batcher[error]
@@ -57,7 +60,8 @@ type Remote struct {
 
 // New does no I/O.
 func New(settings config.Upload, target *url.URL, environment transfer.Environment) *Remote {
-	r := &Remote{settings: settings, target: target, environment: environment, sessionName: "partial/" + environment.FleetID + "-" + rand.Text()[:12]}
+	r := &Remote{settings: settings, target: target, environment: environment}
+	r.sessionName = fmt.Sprintf("partial/%s-%d-%s", environment.FleetID, r.getRestoredAt(), rand.Text()[:12])
 	r.pool = pool{address: net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), "22")), dialer: environment.Dialer, logins: concurrency.NewSemaphore(maxLoginCount)}
 	// With the SFTP channel, these stay below the 10 sessions that OpenSSH allows a connection.
 	r.checksums = batcher[string]{run: r.runChecksums, maxPathCount: maxRequestCount, maxRunCount: 4}
@@ -65,6 +69,8 @@ func New(settings config.Upload, target *url.URL, environment transfer.Environme
 	r.directorySyncs = batcher[error]{run: r.runDirectorySyncs, maxPathCount: maxRequestCount, maxRunCount: 4}
 	return r
 }
+
+func (r *Remote) getRestoredAt() int64 { return max(r.environment.RestoredAt.Unix(), 0) }
 
 func (r *Remote) locate(name string) string { return r.root + "/" + name }
 
@@ -142,14 +148,31 @@ func (r *Remote) openSession(client *sftp.Client) error {
 	if err := r.environment.ConfirmLeadership(); err != nil {
 		return err
 	}
+	var successor *string
 	for _, session := range sessions {
-		if name := "partial/" + session.Name(); session.IsDir() && name != r.sessionName && strings.HasPrefix(session.Name(), r.environment.FleetID+"-") {
-			if err := r.removeSession(client, r.locate(name)); err != nil {
-				return describeError("remove the earlier session", r.locate(name), err)
-			}
+		name := "partial/" + session.Name()
+		suffix, isOwnFleet := strings.CutPrefix(session.Name(), r.environment.FleetID+"-")
+		restoredAtText, _, _ := strings.Cut(suffix, "-")
+		restoredAt, err := strconv.ParseInt(restoredAtText, 10, 64)
+		if !isOwnFleet || err != nil || !session.IsDir() || name == r.sessionName {
+			continue
+		} else if restoredAt > r.getRestoredAt() {
+			successor = &name
+		} else if err := r.removeSession(client, r.locate(name)); err != nil {
+			return describeError("remove the earlier session", r.locate(name), err)
 		}
 	}
+	r.successor.Store(successor)
 	return nil
+}
+
+// confirmReplacement precedes each change of an existing name.
+func (r *Remote) confirmReplacement() error {
+	if successor := r.successor.Load(); successor != nil {
+		return fmt.Errorf("a restored copy of this base uses the remote, and may have uploaded a newer version; if it is gone, remove %q",
+			path.Clean(r.locate(*successor)))
+	}
+	return r.environment.ConfirmLeadership()
 }
 
 func (r *Remote) removeSession(client *sftp.Client, directory string) error {

@@ -223,7 +223,7 @@ func (u *upload) publish(ctx context.Context, client *sftp.Client, occupant fs.F
 
 // linkBackup reports whether the occupant may now be replaced. That is false on a file system without hard links.
 func (u *upload) linkBackup(ctx context.Context, client *sftp.Client, occupant fs.FileInfo) (isKept bool, err error) {
-	if err := u.environment.ConfirmLeadership(); err != nil || u.IsGrowing {
+	if err := u.confirmReplacement(); err != nil || u.IsGrowing {
 		return err == nil, err
 	}
 	backupName, err := u.prepareBackup(ctx, u.Name, occupant)

@@ -45,6 +45,8 @@ type Environment struct {
 	ConfirmLeadership func() error
 	// FleetID separates the temporary files of fleets that share a remote.
 	FleetID string
+	// RestoredAt is when the base last noticed a restore, or zero. It tells a replaced base from its successor.
+	RestoredAt time.Time
 }
 
 // A File is one attempt to upload one version.
