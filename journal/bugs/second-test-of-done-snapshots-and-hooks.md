@@ -57,7 +57,7 @@ The interval in which a `-wal` from release 0.4.0 lies beside a newer database w
 ## The hook
 
 - After 32 uploads to a mergerfs pool of three ext4 images, or to one of those disks, copies of the images had every file. The remotes were paths, aliases, a link, a directory that forbids renames, and odd names.
-  With `union` and `combine` of local disks, 6 of 6 uploads were not durable. That is the documented limit of `crypt`, and stays open: rclone reports no directory for such a remote.
+  With `union` and `combine` of local disks, 6 of 6 uploads were not durable. That is [fixed](../built-in-uploader.md) since.
 - Mappings from before and during a run were judged rightly with four hooks at once.
 - **A hook that ran `touch` or `sqlite3` and then left a stub never archived a file** (5 of 15 ordinary hooks). Without a process ID, its close looks like that of a mapping. Such a run is now repeated with the
   upload copy, which no other program knows. It costs that hook a second upload of each file, and a file that is too large for a copy stays unarchived. Telling the two apart by the order of the reads was rejected, because a mapping can end during the hook's read.
