@@ -87,6 +87,7 @@ func (c *Contact) takeProposal() (Transfer, bool) {
 			peerStateCount: c.peerStateCount, candidates: demand.Indexes,
 		}
 		c.classifyTransfer(&transfer, f)
+		count = transfer.Count
 		if c.peer.Role == fleet.RoleRelay { // the base selects indexes itself
 			transfer.Indexes = c.selectIndexes(f, demand.Indexes, count)
 		}

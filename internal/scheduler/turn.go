@@ -81,7 +81,7 @@ func describeExempt(flow Flow) turns.Demand {
 	return turns.Demand{PrimaryBytes: flow.StartedBytes + flow.WaitingBytes, StartedBytes: flow.StartedBytes, IsExempt: true, MovedBytes: flow.MovedBytes}
 }
 
-// classifyTransfer sets [Transfer.IsPrimary]. It precedes the reservation of the transfer.
+// classifyTransfer sets [Transfer.IsPrimary], and may lower Count. It precedes the reservation of the transfer.
 func (c *Contact) classifyTransfer(transfer *Transfer, f *File) {
 	if c.turn.member == nil {
 		return
@@ -91,7 +91,10 @@ func (c *Contact) classifyTransfer(transfer *Transfer, f *File) {
 	case transfer.Class == ClassUrgent, transfer.Class == ClassAged, c.peer.Role == fleet.RoleBase:
 		transfer.IsPrimary = true
 	case s.config.Role == fleet.RoleStation:
-		transfer.IsPrimary = s.lacksFirstCopy(f)
+		missingCount := s.countMissingFromFirstCopy(f)
+		if transfer.IsPrimary = missingCount > 0; transfer.IsPrimary && s.arbiter.IsSuspended() {
+			transfer.Count = min(transfer.Count, missingCount) // The rest would be parity of a later copy.
+		}
 	default:
 		transfer.IsPrimary = c.peer.IsFixed()
 	}
@@ -100,8 +103,9 @@ func (c *Contact) classifyTransfer(transfer *Transfer, f *File) {
 	}
 }
 
-// lacksFirstCopy reports whether the base, the relays that are not missing, and the unconfirmed transfers have fewer than k pieces of f.
-func (s *Scheduler) lacksFirstCopy(f *File) bool {
+// countMissingFromFirstCopy returns how many fewer than k pieces of f the base, the relays that are not missing, and the
+// unconfirmed transfers have.
+func (s *Scheduler) countMissingFromFirstCopy(f *File) int {
 	var indexes piece.IndexSet
 	for holder := range s.Holders(f.ID) {
 		if !s.IsMissing(holder.ID) {
@@ -109,7 +113,7 @@ func (s *Scheduler) lacksFirstCopy(f *File) bool {
 		}
 	}
 	base := s.GetBaseHolding(f.ID)
-	return base.CountMissing(f.K, indexes.Union(base.Indexes)) > 0
+	return base.CountMissing(f.K, indexes.Union(base.Indexes))
 }
 
 // ListOfferedIndexes returns the indexes of each unconfirmed transfer of f to a relay.

@@ -17,6 +17,8 @@ import (
 type Directory struct {
 	// Meter measures the writes of its files.
 	Meter WriteMeter
+	// WaitForTurn, unless nil, precedes each write of a full segment to a slow disk. Set it before the first file.
+	WaitForTurn func() (endTurn func())
 	// RepairedPageCount counts the pages that were rebuilt.
 	RepairedPageCount atomic.Int64
 
@@ -44,6 +46,7 @@ func (d *Directory) CreateFile(suffix string) (name string, _ *Writer, _ error) 
 	if err == nil {
 		writer.SetMeter(&d.Meter)
 		writer.SetMemory(d.memory)
+		writer.waitForTurn = d.WaitForTurn
 	}
 	return name, writer, err
 }

@@ -18,6 +18,9 @@ import (
 // one is filled.
 const maxSegmentsInFlight = 3
 
+// A disk that takes less than maxSlowDiskRate bytes a second gains nothing from reading and writing at once.
+const maxSlowDiskRate = 250e6
+
 // maxPreallocatedSegments limits the disk space that a writer holds ahead of its content to 128 MiB.
 const maxPreallocatedSegments = 32
 
@@ -27,11 +30,12 @@ const MaxWriterMemoryBytes = 10 * segmentBytes
 // Writer creates one spool file. Filling, sealing and writing of successive segments overlap. The
 // caller ends it with Commit or Abort. It is not safe for concurrent use.
 type Writer struct {
-	fileSystem vfs.FS
-	path       string
-	file       vfs.File
-	meter      *WriteMeter     // may be nil
-	memory     *buffer.Account // may be nil
+	fileSystem  vfs.FS
+	path        string
+	file        vfs.File
+	meter       *WriteMeter             // may be nil
+	waitForTurn func() (endTurn func()) // may be nil
+	memory      *buffer.Account         // may be nil
 
 	buffer       []byte // the segment being filled, or nil
 	contentBytes int64
@@ -128,6 +132,9 @@ func (w *Writer) flushSegment() {
 		if w.meter != nil && len(data) == SegmentDataBytes && holeEnd == 0 {
 			w.meter.update(1, 0)
 			defer w.meter.update(-1, len(sealed))
+			if rate := w.meter.GetRate(); w.waitForTurn != nil && rate > 0 && rate < maxSlowDiskRate {
+				defer w.waitForTurn()()
+			}
 		}
 		if holeStart > 0 {
 			_, err = w.file.WriteBulkAt(sealed[:holeStart], segmentIndex*segmentBytes)

@@ -235,6 +235,7 @@ func Open(options Options) (*Station, error) {
 	s.spoolDirectory = spool.NewDirectory(options.FS, s.getPath(spoolDirectoryName), s.epoch, s.memory.segments, options.Logger)
 	s.contactStartedAt.Store(&time.Time{})
 	s.codec, s.producer = compression.NewBoundedCodec(s.memory.codec), s.newProducer()
+	s.spoolDirectory.WaitForTurn = s.producer.WaitForWriteTurn
 	s.budget, s.improvements = effort.NewBudget(s.codec.CountCoders()), s.openImprovements()
 	if err := s.loadStore(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open station store %s: %w", options.Directory, err), s.closeLogs())

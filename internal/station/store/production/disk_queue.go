@@ -13,6 +13,8 @@ const (
 	minExclusiveReadBytes = 512 << 10
 	// maxTurnBytes takes a hard disk a third of a second.
 	maxTurnBytes = 32 << 20
+	// Writes take turns for readingDuration after a read.
+	readingDuration = time.Second
 )
 
 // A diskQueue lets the long reads of all contacts take turns. The kernel splits each into requests of at most 1 MiB,
@@ -20,6 +22,24 @@ const (
 type diskQueue struct {
 	turn      concurrency.Semaphore
 	busyNanos atomic.Int64
+	// lastRead is when a read last asked for a turn. Only the holder of nextWriter waits for one to write.
+	lastRead   atomic.Pointer[time.Time]
+	nextWriter concurrency.Semaphore
+}
+
+// WaitForWriteTurn lets the reads that are waiting precede a long write, and keeps later ones from interrupting it. A queue
+// of writes would otherwise leave contacts a third of the disk.
+func (p *Producer) WaitForWriteTurn() (endTurn func()) {
+	q := &p.disk
+	if lastRead := q.lastRead.Load(); lastRead == nil || time.Since(*lastRead) > readingDuration {
+		return func() {}
+	}
+	q.nextWriter.Acquire()
+	q.turn.Acquire()
+	return func() {
+		q.turn.Release()
+		q.nextWriter.Release()
+	}
 }
 
 // runRead calls read, which reads about sizeBytes, in a turn of its own.
@@ -45,6 +65,7 @@ func (t *diskTurn) runRead(ctx context.Context, sizeBytes int, read func() error
 		if sizeBytes < minExclusiveReadBytes {
 			return read()
 		}
+		t.queue.lastRead.Store(new(time.Now()))
 		select {
 		case t.queue.turn <- struct{}{}:
 		case <-ctx.Done():

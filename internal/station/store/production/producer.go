@@ -52,7 +52,7 @@ type Producer struct {
 func New(options Options) *Producer {
 	p := &Producer{
 		options: options,
-		disk:    diskQueue{turn: concurrency.NewSemaphore(1)},
+		disk:    diskQueue{turn: concurrency.NewSemaphore(1), nextWriter: concurrency.NewSemaphore(1)},
 		spans:   spanMemory{account: options.Memory.spans},
 		passes:  newPassResources(options.Memory),
 		cache: parityCache{

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"courier/internal/format/erasure"
 	"courier/internal/format/manifest"
@@ -328,4 +329,27 @@ func TestReadErrorEndsTheRequest(t *testing.T) {
 			t.Errorf("first index %d: error %v, expected %v", firstIndex, err, errUnreadable)
 		}
 	}
+}
+
+func TestWaitingReadPrecedesAllButOneQueuedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		producer := newTestProducer(t, 0, newTestPayload(1000, 1, 1024, 5000))
+		var order []byte
+		var users sync.WaitGroup
+		for _, kind := range []byte("RWWWR") {
+			useDisk := func() error { order = append(order, kind); time.Sleep(time.Millisecond); return nil }
+			users.Go(func() {
+				if kind == 'R' {
+					_ = producer.disk.runRead(t.Context(), minExclusiveReadBytes, useDisk)
+					return
+				}
+				defer producer.WaitForWriteTurn()()
+				_ = useDisk()
+			})
+			synctest.Wait()
+		}
+		if users.Wait(); string(order) != "RWRWW" {
+			t.Errorf("order = %s, expected RWRWW", order)
+		}
+	})
 }
