@@ -10,6 +10,8 @@ const (
 	// planSeconds is how long a plan stays valid, and stalePlanSeconds how long once files have changed.
 	planSeconds      = 1800
 	stalePlanSeconds = 300
+	// improvementGain exceeds the gain of any cohort.
+	improvementGain = 1e6
 )
 
 // planner plans one contact.
@@ -61,6 +63,9 @@ func (p *planner) Update(f *scheduler.File) {
 		p.isStale = p.isStale || b.reason == reasonProtection || b.reason == reasonComplement // a whole copy may follow
 	case p.scheduler.GetPriority(f) == manifest.PriorityUrgent:
 		b = batch{class: scheduler.ClassUrgent, reason: reasonUrgent}
+	case p.hasGains && p.unpricedReason != "" && f.ID.IsImprovement() && p.isStation() && p.isExposed(f):
+		// While it travels, the station can compress the files that it precedes.
+		b = batch{class: scheduler.ClassGain, reason: p.unpricedReason, gain: improvementGain}
 	case p.hasGains && p.unpricedReason != "" && p.unpricedReason != reasonIdleLink:
 		p.isStale = p.isStale || p.contact.IsUplink() // A vehicle may have brought files that are older than the queue.
 		b = batch{class: scheduler.ClassSpare, reason: p.unpricedReason}
