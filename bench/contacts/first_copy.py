@@ -45,7 +45,7 @@ def run_benchmark(args: argparse.Namespace) -> None:
         payload_bytes = count_bytes(input_directory) - station.get_status()["saved_bytes"]
         for dialer, listener in itertools.combinations(relays, 2) if args.mesh else []:
             dialer.connect_to(listener)
-        relays[-1].wait_until_idle()
+        relays[-1].wait_until_idle(0.04 + 0.002 * len(relays))  # Each open contact has heartbeats.
 
         if args.link_mbit:
             limit_port_rates([relay.port for relay in relays], args.link_mbit)

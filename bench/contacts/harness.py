@@ -176,10 +176,10 @@ class Node:
         self.call_api("disconnect", peer.name)
         wait_until(lambda: all(contact["peer"] != self.name for contact in peer.get_contacts()))
 
-    def wait_until_idle(self) -> None:
-        """Returns once the node has used almost no CPU time for 2 s, so that it has finished compressing."""
+    def wait_until_idle(self, max_cpu_s: float = 0.04) -> None:
+        """Returns once the node has used at most max_cpu_s in 2 s, so that it has finished compressing."""
         previous_s, cpu_s = -1.0, sum(read_cpu_seconds(self.get_process_id()))
-        while cpu_s - previous_s > 0.04:
+        while cpu_s - previous_s > max_cpu_s:
             time.sleep(2)
             previous_s, cpu_s = cpu_s, sum(read_cpu_seconds(self.get_process_id()))
 
