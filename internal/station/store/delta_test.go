@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -205,6 +206,16 @@ func TestDeltaStaysOnRelaysWhileItsReplacementSpreads(t *testing.T) {
 				t.Errorf("%s is expired: %t, and the replacement is spreading: %[2]t; expected only one", id, f.node.isSpreading)
 			}
 		}
+	}
+}
+
+func TestVersionFollowsItsIncrementAfterTheClockIsSetBack(t *testing.T) {
+	f := newFixture(t)
+	f.options.Now = func() time.Time { return testTime.Add(time.Hour) }
+	f.acceptIncrement("a", generateContent("a", 3000))
+	f.options.Now = func() time.Time { return testTime }
+	if version := f.acceptContent("a", generateContent("b", 100)); f.HasLaterIncrement(&version.File) {
+		t.Error("HasLaterIncrement = true, so a watch would accept the file again")
 	}
 }
 

@@ -25,6 +25,9 @@ func (s *Station) chooseVersion(a *acceptance, now time.Time) uint64 {
 	if s.options.IsRestored {
 		milliseconds += restoredVersionOffset
 	}
+	if a.pathTip != nil { // A clock that was set back must not put the version before the increments of its path.
+		milliseconds = max(milliseconds, int64(a.pathTip.Version))
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// The next start can find an abandoned inquiry in the spool again.
