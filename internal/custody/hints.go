@@ -201,7 +201,7 @@ func (l *Ledger) supersedeOwnHint(record *Record, hint Hint) {
 		}
 	}
 	if l.shouldInherit(record, hint) {
-		l.Publish(hint)
+		l.Publish(l.addOwnMarks(hint))
 		if hint.Kind() != KindCatalogue {
 			l.inherited[getHintKey(record)] = record
 		}
@@ -219,9 +219,13 @@ func (l *Ledger) shouldInherit(record *Record, hint Hint) bool {
 		if isOperatorRequest(hint.Kind()) && previous != nil && l.IsEarlierRun != nil && l.IsEarlierRun(record.Version.Epoch, previous.Version.Epoch) {
 			return false
 		}
+		isUnchanged := previous != nil && own == previous.Body
+		if request, isRequest := hint.(*Request); isRequest { // The marks of unusable deltas are no request of the operator.
+			isUnchanged = !l.hasChangedRequest[request.Station]
+		}
 		// The archive replays every saved version, oldest first.
-		return own == nil || previous != nil && own == previous.Body &&
-			cmp.Or(record.Version.compare(previous.Version.Incarnation), cmp.Compare(record.Version.Counter, previous.Version.Counter)) > 0
+		return own == nil || isUnchanged && (previous == nil ||
+			cmp.Or(record.Version.compare(previous.Version.Incarnation), cmp.Compare(record.Version.Counter, previous.Version.Counter)) > 0)
 	case *Catalogue:
 		return own == nil || hint.getLastID().Compare(own.(*Catalogue).getLastID()) > 0
 	}

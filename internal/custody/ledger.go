@@ -38,7 +38,8 @@ type Ledger struct {
 	requesters, queriers []*author
 	holders              map[Chunk][]*Record
 	outlines             map[Chunk]*outlineTable
-	inherited            map[hintKey]*Record // the hints of earlier runs that this run has published again
+	inherited            map[hintKey]*Record   // the hints of earlier runs that this run has published again
+	hasChangedRequest    map[fleet.NodeID]bool // by station, apart from marks
 	requests             requestIndex
 	oversized            []*Record
 	successor            successorBase
@@ -73,7 +74,7 @@ func NewLedger(self fleet.NodeID, epoch fleet.Epoch, signer manifest.Signer) *Le
 	l := &Ledger{signer: signer, authorByID: map[fleet.NodeID]*author{}, holders: map[Chunk][]*Record{}}
 	l.outlines = map[Chunk]*outlineTable{}
 	l.index.byStation = map[fleet.NodeID][]*author{}
-	l.inherited = map[hintKey]*Record{}
+	l.inherited, l.hasChangedRequest = map[hintKey]*Record{}, map[fleet.NodeID]bool{}
 	l.requests.byRecipient = map[fleet.NodeID]Request{}
 	l.marks = map[fleet.NodeID]Mark{}
 	l.changes.start, l.scopeRevision, l.hintCounts = 1, 1, map[fleet.NodeID]int{}

@@ -68,6 +68,23 @@ func TestSecondBaseCancelsAnInheritedRequest(t *testing.T) {
 	}
 }
 
+func TestRestoredBaseInheritsARequestBesideItsMarks(t *testing.T) {
+	requested := NewIDSet(manifest.FileID{Station: 9, Epoch: 1, Sequence: 1})
+	marks := NewIDSet(manifest.MarkUnusable(manifest.FileID{Station: 9, Epoch: 1, Sequence: 2}))
+	for _, isCancelled := range []bool{false, true} {
+		lost, restored, expected := NewLedger(1, 1, nil), NewLedger(1, 2, nil), marks.Union(requested)
+		lost.ChangeRequests(func(all *Request) { all.Resend = requested })
+		if isCancelled {
+			restored.ChangeRequests(func(all *Request) { all.Resend = requested })
+			expected = marks
+		}
+		restored.ChangeRequests(func(all *Request) { all.Resend = marks })
+		if mergeAllRecords(lost, restored.MergeAtBase); !restored.ResendRequested().Equal(expected) {
+			t.Errorf("isCancelled %t: requests = %v, expected %v", isCancelled, restored.ResendRequested(), expected)
+		}
+	}
+}
+
 func TestReturningBaseAdoptsThePatternsOfItsSuccessor(t *testing.T) {
 	for name, test := range map[string]struct {
 		isNew, hasTakeover, isChangedLater bool

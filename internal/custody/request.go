@@ -156,7 +156,21 @@ func (l *Ledger) ChangeRequests(change func(all *Request)) {
 		if !request.Expedite.Equal(published.Expedite) || !request.Resend.Equal(published.Resend) {
 			l.Publish(&request)
 		}
+		if !request.Expedite.Equal(published.Expedite) || !request.Resend.SelectFiles().Equal(published.Resend.SelectFiles()) {
+			l.hasChangedRequest[station] = true
+		}
 	}
+}
+
+// addOwnMarks returns an inherited hint. If that is a request, it gets the marks that this run has published.
+func (l *Ledger) addOwnMarks(hint Hint) Hint {
+	request, isRequest := hint.(*Request)
+	own, hasOwn := l.GetHint(l.self.id, KindRequest, hint.Subject()).(*Request)
+	if previous := l.inherited[hintKey{kind: KindRequest, subject: hint.Subject()}]; !isRequest || !hasOwn || previous != nil && previous.Body == Body(own) {
+		return hint
+	}
+	marks := own.Resend.Subtract(own.Resend.SelectFiles())
+	return &Request{Station: request.Station, Expedite: request.Expedite, Resend: request.Resend.SelectFiles().Union(marks)}
 }
 
 // GetRequest returns the base's request to station, which is empty if there is none.
