@@ -19,6 +19,8 @@ func (s *Store) importRows(file *stagedFile) error {
 	if err := s.assembleFile(file); err != nil {
 		return err
 	}
+	s.importMutex.Lock()
+	defer s.importMutex.Unlock()
 	payload := make([]byte, file.SizeBytes)
 	err := file.Data.Read(func(data vfs.File) error {
 		_, err := data.ReadAt(payload, 0)

@@ -124,6 +124,8 @@ type Store struct {
 	deliveryRequests                 concurrency.Signal // wakes the deliverer
 
 	maintenance maintenanceState
+	// importMutex keeps only one chunk of an export in memory.
+	importMutex sync.Mutex
 	space       diskSpace
 	writeErr    atomic.Pointer[error] // of a run, for the next Commit to return
 
