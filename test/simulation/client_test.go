@@ -25,8 +25,9 @@ type clients struct {
 	hasStagedPush bool
 	desiredPushes desired.Store // the settings for relays
 	runsRecover   bool
-	// unconfirmedRoundCount counts the consecutive rounds with the warning version_unconfirmed.
+	// unconfirmedRoundCount counts the consecutive rounds with the warning version_unconfirmed in which none of pendingIDs was settled.
 	unconfirmedRoundCount int
+	pendingIDs            []string // at the base
 }
 
 // sendEndpoint decodes each file into the type that the rules read.

@@ -106,7 +106,9 @@ func (t *trial) followRunbook(round int, stationTasks []func(*machine)) {
 
 // acceptVersionsIfDue gives up on a station that has not confirmed a version within acceptanceRoundCount round trips.
 func (t *trial) acceptVersionsIfDue() {
-	if t.unconfirmedRoundCount++; !t.history.HasWarning(t.base.Name, "version_unconfirmed") {
+	pendingIDs := t.history.ListIDs(t.base.Name, rules.StateAccepted, rules.StateProtected)
+	hasProgress := slices.ContainsFunc(t.pendingIDs, func(id string) bool { return !slices.Contains(pendingIDs, id) })
+	if t.unconfirmedRoundCount, t.pendingIDs = t.unconfirmedRoundCount+1, pendingIDs; hasProgress || !t.history.HasWarning(t.base.Name, "version_unconfirmed") {
 		t.unconfirmedRoundCount = 0
 	}
 	if t.unconfirmedRoundCount > acceptanceRoundCount {
