@@ -82,7 +82,7 @@ func (g garbageLimit) apply(ctx context.Context) {
 		debug.SetGCPercent(percent)
 		if g.memoryBytes > 0 {
 			if liveBytes*(100+minTightPercent) <= 100*targetHeapBytes { // Otherwise 256 MiB are out of reach.
-				percent = minTightPercent
+				percent = minTightPercent / 2
 			}
 			debug.SetMemoryLimit(int64(max(g.memoryBytes, liveBytes*uint64(100+percent)/100+runtimeBytes)))
 		}

@@ -83,6 +83,8 @@ type prober struct {
 	// A failed raise costs only order, but a failed lowering idles links, so that is rarer.
 	raises, lowerings, peerTrials schedule
 	hasTriedPeers                 bool
+	// bestYieldingRate is the best sample since the last trial of the peers, if they yield. One sample may have fallen on a pause.
+	bestYieldingRate float64
 }
 
 func newProber(options Options) prober {
@@ -142,6 +144,9 @@ func (p *prober) advance(now time.Duration, moved movedBytes, l load) trialOutco
 	p.trialSampleCount++
 	switch {
 	case !p.isOnTrial():
+		if p.accepted.arePeersYielding {
+			p.bestYieldingRate = max(p.bestYieldingRate, r.total)
+		}
 		p.startDueTrial(now, r.total, l)
 	case p.trial.trialSlotCount > 0:
 		return p.judgeRaise(now, r, l)
@@ -172,7 +177,7 @@ func (p *prober) startDueTrial(now time.Duration, rate float64, l load) {
 	hasStalled := rate <= stallShare*p.saturatedRate
 	hasDrained := l.runningSlots < float64(trial.slotCount)+1 // The contacts of a failed raise finish their transfers.
 	// Without a waiting contact nothing shows that the links are shared, so the peers need not wait for their first trial.
-	isPeerTrialDue := now >= p.peerTrials.dueAt || !p.hasTriedPeers && l.waitingCount == 0 || hasStalled && p.saturatedRate > 0
+	isPeerTrialDue := now >= p.peerTrials.dueAt || !p.hasTriedPeers && l.waitingCount == 0 || hasStalled && p.saturatedRate > 0 && !trial.arePeersYielding
 	switch {
 	case l.waitingCount > 0 && (now >= p.raises.dueAt && hasDrained || hasStalled):
 		trial.trialSlotCount = trial.slotCount
@@ -235,11 +240,11 @@ func (p *prober) judgeLowering(now time.Duration, r rates, l load) {
 
 // judgePeers lets the peers copy among themselves if that does not slow this node. Its bottleneck may be its own disk.
 func (p *prober) judgePeers(now time.Duration, rate float64) {
-	yieldingRate, freeRate := p.baselineRate, rate
+	yieldingRate, freeRate := max(p.baselineRate, p.bestYieldingRate), rate
 	if p.trial.arePeersYielding {
-		yieldingRate, freeRate = freeRate, yieldingRate
+		yieldingRate, freeRate = rate, p.baselineRate
 	}
-	p.hasTriedPeers, p.saturatedRate = true, yieldingRate
+	p.hasTriedPeers, p.saturatedRate, p.bestYieldingRate = true, yieldingRate, 0
 	if mustYield := freeRate < peerHarmShare*yieldingRate; mustYield != p.accepted.arePeersYielding {
 		p.accepted.arePeersYielding = mustYield
 		p.peerTrials.restart(now)
