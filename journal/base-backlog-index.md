@@ -24,7 +24,7 @@ The other structures that had an item for each file now have ranges (the progres
 ## What remains
 
 The report, the forecast and the page each still visit every announced file, and 59% of that time opens records. The peak comes from the merge, because the records of this benchmark overlap in time.
-A station that bundles announces at most 16,384 members, which bounds these scans at 8 million for 500 stations. A diagnosis for each bundle instead of each file would remove them.
+A station that bundles announces at most 16,384 members, which bounds these scans at 8 million for 500 stations. A diagnosis for each bundle instead of each file would remove them, which [runs](desk-view.md) now do.
 
 ## Members of bundles
 

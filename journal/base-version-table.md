@@ -23,7 +23,7 @@ That benchmark had one directory, and misled me. Day files continue 10,000 direc
 directory, had not started after four minutes. Inserts in the order of the keys give 13.3 us and 86 s. Half of those rows are `claims`.
 A listing of one day takes 0.18 s against 0.10, because each entry's lookup is a transaction. Searches are unchanged within the noise.
 
-`BenchmarkDelivery` did not change within its noise. The checkpoint is rewritten whole in each transaction, and grows with stations times days. It should become rows before a fleet has 500 stations for a year.
+`BenchmarkDelivery` did not change within its noise. The checkpoint is rewritten whole in each transaction, and grows with stations times days. It has since [become rows](desk-view.md).
 
 ## Seams for later work
 

@@ -158,7 +158,14 @@ func TestUrgentWatchedMarkerWaitsForRemovedMembers(t *testing.T) {
 }
 
 func TestRestoredBaseDeliversNoMarkerWithoutTheMembersThatItHasLost(t *testing.T) {
+	for name, hook := range map[string][]string{"no hook": nil, "failing hook": {"false"}} {
+		t.Run(name, func(t *testing.T) { checkMarkerAtRestoredBase(t, hook) })
+	}
+}
+
+func checkMarkerAtRestoredBase(t *testing.T, hook []string) {
 	x := newRestoreTest(t)
+	x.base.Configure(func(settings *config.Config) { settings.DeliveryHook = hook })
 	restore := x.backUpNode(x.base)
 	directory := writeMembers(t, 2)
 	x.station.Send(directory)

@@ -22,8 +22,8 @@ func (s *Service) listMissingMembers(set dataset.Set) custody.IDSet {
 		missing = missing.Subtract(s.Node.ListDelivered()) // The operator has accepted the gap in the history.
 	}
 	missing = missing.Union(set.Required.Intersect(*s.possiblyLost.Load())).Subtract(archival.Archived).Subtract(archival.Exempt)
-	if missing.IsEmpty() && !archival.IsRequired && s.Node.WasRestored() {
-		missing = s.deliveries.SelectAbsentImports(set.Required.Subtract(archival.Archived))
+	if missing.IsEmpty() && s.Node.WasRestored() { // checkBacklog may not have run since the import.
+		missing = s.deliveries.SelectAbsentImports(set.Required.Subtract(archival.Archived).Subtract(archival.Exempt))
 	}
 	if missing.Intersect(s.Node.ListSettled()).IsEmpty() {
 		return missing

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"courier/internal/api"
 	"courier/internal/custody"
@@ -99,5 +100,21 @@ func TestPathsAreFoundInTheirRecordsOnly(t *testing.T) {
 	}
 	if !slices.Contains(paths, "day/301") || len(paths) > catalogue.RangeSize {
 		t.Errorf("found %d paths, expected day/301 and at most the others of its record", len(paths))
+	}
+}
+
+func TestSearchPastItsDeadlineSaysThatItSkippedEntries(t *testing.T) {
+	x, _ := newTestIndex(t)
+	for _, record := range sealRecords(t, x.baseKey.PublicKey(), 3, 70_000) {
+		x.setRecord(record, true)
+	}
+	for deadline, isCutShort := range map[time.Time]bool{time.Unix(1, 0): true, {}: false} {
+		cursor, count := history.Cursor{Deadline: deadline}, 0
+		for range x.GetView(3).IterateOrdinary(history.Filter{Cursor: &cursor}, custody.IDSet{}) {
+			count++
+		}
+		if cursor.HasSkippedPending != isCutShort || (count < 63_000) != isCutShort {
+			t.Errorf("the deadline %s gives %d of 63000 entries and HasSkippedPending = %t", deadline, count, cursor.HasSkippedPending)
+		}
 	}
 }

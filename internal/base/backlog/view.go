@@ -13,6 +13,7 @@ import (
 	"courier/internal/custody/catalogue"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
 )
 
@@ -131,9 +132,9 @@ func (v View) IteratePaths(station fleet.NodeID, paths []string, filter history.
 	}
 }
 
-// A cursor is the rest of the entries of one record, which is opened when its turn comes.
+// A cursor is the rest of the entries of one record.
 type cursor struct {
-	next    position // a bound while sealed is set
+	next    position // a bound until the record is open
 	sealed  *summary
 	entries []catalogue.Entry
 }
@@ -160,21 +161,22 @@ func (h *cursorHeap) Pop() any {
 // or its reverse. The caller may keep and change each entry.
 func (v View) IterateOrdinary(filter history.Filter, omitted custody.IDSet) iter.Seq[*catalogue.Entry] {
 	return func(yield func(*catalogue.Entry) bool) {
-		for h := v.selectRanges(filter, omitted); h.Len() > 0; {
-			c := h.cursors[0]
-			if c.sealed != nil {
-				c.entries = slices.DeleteFunc(v.index.openRecord(c.sealed.record, filter), func(entry catalogue.Entry) bool {
-					return !isOrdinary(&entry) || omitted.Contains(entry.ID)
-				})
-				if c.sealed = nil; filter.IsNewestFirst {
-					slices.Reverse(c.entries)
+		sealed := v.selectRanges(filter, omitted)
+		h, openedCount := &cursorHeap{sign: sealed.sign}, 0
+		for sealed.Len()+h.Len() > 0 {
+			if sealed.Len() > 0 && (h.Len() == 0 || h.sign*sealed.cursors[0].next.compare(h.cursors[0].next) <= 0) {
+				if filter.Cursor.EndsSearch(openedCount * catalogue.RangeSize) {
+					return
 				}
-			} else if yield(&c.entries[0]) {
-				c.entries = c.entries[1:]
-			} else {
+				// The groups grow, so that a caller who needs only the first entries pays for few others.
+				openedCount += v.openRanges(sealed, h, min(openedCount+1, maxOpenedRanges), filter, omitted)
+				continue
+			}
+			c := h.cursors[0]
+			if !yield(&c.entries[0]) {
 				return
 			}
-			if len(c.entries) == 0 {
+			if c.entries = c.entries[1:]; len(c.entries) == 0 {
 				heap.Pop(h)
 			} else {
 				c.next = getPosition(&c.entries[0])
@@ -182,6 +184,33 @@ func (v View) IterateOrdinary(filter history.Filter, omitted custody.IDSet) iter
 			}
 		}
 	}
+}
+
+// maxOpenedRanges are opened at once, on all cores.
+const maxOpenedRanges = 128
+
+// openRanges moves the next maxCount cursors of sealed to opened, unless they have no entry, and returns their number.
+func (v View) openRanges(sealed, opened *cursorHeap, maxCount int, filter history.Filter, omitted custody.IDSet) int {
+	cursors := make([]*cursor, min(maxCount, sealed.Len()))
+	for index := range cursors {
+		cursors[index] = heap.Pop(sealed).(*cursor)
+	}
+	concurrency.RunEach(runtime.GOMAXPROCS(0), cursors, func(c *cursor) error {
+		c.entries = slices.DeleteFunc(v.index.openRecord(c.sealed.record, filter), func(entry catalogue.Entry) bool {
+			return !isOrdinary(&entry) || omitted.Contains(entry.ID)
+		})
+		return nil
+	})
+	for _, c := range cursors {
+		if len(c.entries) > 0 {
+			if filter.IsNewestFirst {
+				slices.Reverse(c.entries)
+			}
+			c.next = getPosition(&c.entries[0])
+			heap.Push(opened, c)
+		}
+	}
+	return len(cursors)
 }
 
 func (v View) selectRanges(filter history.Filter, omitted custody.IDSet) *cursorHeap {

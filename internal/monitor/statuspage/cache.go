@@ -14,6 +14,8 @@ const (
 	// A result is reused for cacheFactor times as long as it took, up to maxCacheTime, because the process may have been paused meanwhile.
 	cacheFactor  = 20
 	maxCacheTime = 2 * time.Minute
+	// maxStaleTime is how long after that a result is still shown while the next is being computed.
+	maxStaleTime = time.Minute
 	// refreshTimeout is how long a request waits for a newer result.
 	refreshTimeout = 300 * time.Millisecond
 )
@@ -42,7 +44,7 @@ type cache[T any] struct {
 	refreshed chan struct{} // nil unless a refresh is running
 }
 
-// getValue returns nil until the first computation for a large node has ended.
+// getValue returns nil while a large node has no recent result.
 func (c *cache[T]) getValue(ctx context.Context, tasks *background, status *api.Status, compute func(context.Context) *T) *T {
 	if status.PendingFiles+status.DeliveredFiles <= maxUncachedFiles && !status.IsCounting {
 		return compute(ctx)
@@ -50,7 +52,9 @@ func (c *cache[T]) getValue(ctx context.Context, tasks *background, status *api.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if startedAt := time.Now(); c.refreshed == nil && !startedAt.Before(c.expiresAt) {
-		c.refreshed = make(chan struct{})
+		if c.refreshed = make(chan struct{}); startedAt.Sub(c.expiresAt) > maxStaleTime {
+			c.value = nil
+		}
 		tasks.start(func() {
 			value := compute(tasks.ctx)
 			c.mutex.Lock()

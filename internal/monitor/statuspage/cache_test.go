@@ -32,8 +32,8 @@ func TestPausedComputationDelaysNoRequestAndExpires(t *testing.T) {
 			t.Fatal("the third request computed again, expected the cached value")
 		}
 		time.Sleep(5 * time.Minute)
-		if outdated := getValue(); getValue() == outdated {
-			t.Error("the value is still cached after 5 minutes, expected a new one")
+		if outdated := getValue(); outdated != nil || getValue() == nil {
+			t.Errorf("the request after 5 minutes got %v, expected nothing and then a new value", outdated)
 		}
 	})
 }

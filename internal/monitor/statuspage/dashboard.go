@@ -23,7 +23,6 @@ const (
 
 // overview is the part of the dashboard whose cost grows with the files and the contacts.
 type overview struct {
-	CountedAt time.Time
 	// Files is nil on a relay, which knows neither paths nor deliveries.
 	Files  *fileSummary
 	Charts []chart
@@ -35,19 +34,16 @@ type overview struct {
 // dashboard is the data of dashboard.html.
 type dashboard struct {
 	api.Status
-	// overview is empty while the first is being computed.
+	// overview is empty while it is being computed.
 	overview
 	RelayCount, ActiveRelayCount int
 	// Stations is nil except at the base.
 	Stations, Nodes *memberList
 }
 
-// IsOutdated reports that the overview is missing, or older than a reader would assume.
-func (d dashboard) IsOutdated() bool { return d.Time.Sub(d.CountedAt) > maxCacheTime+time.Minute }
-
 // CountUndelivered returns the pending files, whether or not the base has their names.
 func (d dashboard) CountUndelivered() int {
-	if d.Files == nil || d.IsOutdated() {
+	if d.Files == nil {
 		return d.PendingFiles + d.UnnamedFiles
 	}
 	return d.Files.InTransitCount + d.UnnamedFiles
@@ -55,7 +51,7 @@ func (d dashboard) CountUndelivered() int {
 
 // SumUndeliveredBytes returns their size.
 func (d dashboard) SumUndeliveredBytes() int64 {
-	if d.Files == nil || d.IsOutdated() {
+	if d.Files == nil {
 		return d.PendingBytes + d.UnnamedBytes
 	}
 	return d.Files.InTransitBytes + d.UnnamedBytes
@@ -108,7 +104,7 @@ func (h *Handler) listRecentVisits(ctx context.Context, now time.Time) (visits [
 
 func (h *Handler) computeOverview(ctx context.Context, status api.Status) *overview {
 	visits, earliest, err := h.listRecentVisits(ctx, status.Time)
-	o := &overview{CountedAt: status.Time, err: err}
+	o := &overview{err: err}
 	if status.Role != "relay" {
 		o.Files = summarizeFiles(ctx, h.source, status)
 		for _, span := range o.Files.spans {

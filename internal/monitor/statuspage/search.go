@@ -84,8 +84,9 @@ func (p *searchPage) parseParameters() (err error) {
 
 func (p *searchPage) loadFiles(ctx context.Context, source Source) error {
 	query, skipCount := p.Query, (p.Number-1)*filesPerPage
-	if query.IsNewestFirst = true; p.Number > 1 { // It must get at least as far as the page before it.
-		query.Cursor.Deadline = time.Time{}
+	query.IsNewestFirst = true
+	if p.Number > 1 { // It must get further than the page before it.
+		query.Cursor.Deadline = query.Cursor.Deadline.Add(time.Duration(p.Number) * searchTimeout)
 	}
 	err := listFilesOfDay(ctx, source, query, func(file api.File) error {
 		switch {

@@ -30,6 +30,20 @@ type Cursor struct {
 	Position int64
 	// Deadline, unless zero, ends such a scan early. It first reads a few segments in any case.
 	Deadline time.Time
+	// HasSkippedPending reports that Deadline has ended the search among the pending files, which precedes the scan.
+	HasSkippedPending bool
+}
+
+// minSearchedCount is the number of pending files that a search examines in any case.
+const minSearchedCount = 50_000
+
+// EndsSearch reports whether a search that has examined fileCount pending files must skip the rest, and records that. c may be nil.
+func (c *Cursor) EndsSearch(fileCount int) bool {
+	if c == nil || fileCount < minSearchedCount || c.Deadline.IsZero() || time.Now().Before(c.Deadline) {
+		return false
+	}
+	c.HasSkippedPending = true
+	return true
 }
 
 // Matches reports whether f selects a file.

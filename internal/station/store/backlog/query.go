@@ -94,7 +94,11 @@ func (b *Backlog) Scan(ctx context.Context, ids custody.IDSet, filter history.Fi
 		return gone, err
 	}
 	var tested, skipped custody.IDSetBuilder
+	examinedCount := 0
 	for _, current := range batches {
+		if examinedCount += current.Count; filter.Cursor.EndsSearch(examinedCount) {
+			return gone, nil
+		}
 		var entries []directory.Entry
 		hasRows := !filter.OverlapsPeriod(current.Accepted.Start, current.Accepted.End)
 		err := ctx.Err()
