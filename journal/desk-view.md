@@ -2,7 +2,7 @@
 
 ## Problem
 
-`bench/scale/deskload` generates what a base knows of 500 stations and 2,000 relays with 30 million pending files. A station names 16,384 of its members, so the catalogue has 6.9 million entries in about
+`bench/scale/deskload` generates what a base knows of 500 stations and 2,000 relays with 30 million pending files. A station names 16,384 of its members, so the catalogue has 6.9 million entries in an estimated
 110,000 sealed records. Every report opened them all, at about 150 us a record, and diagnosed each file under the node's mutex. The charts and the arrival model scanned one to two months of history.
 
 | Seed 1, 3 million deliveries, 8 cores of a busy VM | Before (one request each) | After (slowest of three) |
@@ -50,7 +50,7 @@ for a name's text gains only about a third, because it still reads every page. g
 ## What stands in the way
 
 - **A year at a million files a day was not run:** its two logs would take about 100 GB. The totals, and so the grid and the days, have their full size here. The first sample after a start would read
-  30 million entries in the background. `files NAME` reads the whole log, at about 0.05 s a million on 8 cores, while the page stops and offers to continue. An index of names would fix both.
+  30 million entries in the background. `files NAME` reads the whole log, at an estimated 0.05 s a million on 8 cores, while the page stops and offers to continue. An index of names would fix both.
 - A pattern without three literal characters in a row opens the whole catalogue: 10 s on the busy VM for the command. The page stops after half a second.
 - After a start, `files` waits about 3 s for the summaries. Half of that is X25519.
 - Each listing looks up the newest delivery of every file that is being written, which is 0.1 s for 10,000.
