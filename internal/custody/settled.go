@@ -28,6 +28,9 @@ func (l *Ledger) settleFiles(files IDSet) {
 	if added.IsEmpty() {
 		return
 	}
+	for _, station := range added.ListStations() { // Without an expiry, both sets then share their ranges.
+		l.settled.addAll(l.delivered.SelectStation(station))
+	}
 	l.settled.addAll(files)
 	for _, watcher := range l.settledWatchers {
 		watcher(added)

@@ -22,8 +22,9 @@ type holdingsCache struct {
 	chunk      custody.Chunk
 	revision   uint64
 	peer, base *custody.Holdings
-	// holderOffsets is nil until [Contact.CountOtherHolders] needs the files of each holder.
-	holderOffsets []piece.IndexSet
+	// holderOffsets has the files of each holder, once [Contact.CountOtherHolders] has needed them.
+	holderOffsets    []piece.IndexSet
+	hasHolderOffsets bool
 }
 
 func (c *Contact) loadHoldings(f *File) (cache *holdingsCache, offset uint8) {
@@ -31,7 +32,7 @@ func (c *Contact) loadHoldings(f *File) (cache *holdingsCache, offset uint8) {
 	chunk, offset := custody.LocateFile(f.ID)
 	if c.holdings.chunk != chunk || c.holdings.revision != ledger.Revision() {
 		peer, base := ledger.GetHoldings(c.peer.ID, chunk), ledger.GetHoldings(c.scheduler.baseID, chunk)
-		c.holdings = holdingsCache{chunk: chunk, revision: ledger.Revision(), peer: peer, base: base}
+		c.holdings = holdingsCache{chunk: chunk, revision: ledger.Revision(), peer: peer, base: base, holderOffsets: c.holdings.holderOffsets[:0]}
 	}
 	return &c.holdings, offset
 }

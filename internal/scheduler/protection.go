@@ -89,8 +89,8 @@ func (s *Scheduler) Holders(id manifest.FileID) iter.Seq[Holder] {
 func (c *Contact) CountOtherHolders(f *File) (count int) {
 	s := c.scheduler
 	cache, offset := c.loadHoldings(f)
-	if cache.holderOffsets == nil {
-		cache.holderOffsets = []piece.IndexSet{}
+	if !cache.hasHolderOffsets {
+		cache.hasHolderOffsets = true
 		for _, record := range s.ledger.ListHolders(cache.chunk) {
 			if id := record.Author; id != s.baseID && id != c.peer.ID && s.ledger.GetMark(id).State != custody.RelayLost {
 				cache.holderOffsets = append(cache.holderOffsets, record.Body.(*custody.Holdings).Levels()[0])
