@@ -44,6 +44,9 @@ The simulator had lacked the limit for cut contacts, and has it now. A fixed 1 M
 With 1/64 their number grows with the logarithm of the backlog: 64 at 64 MiB, and 330 at 4 GiB. The last row lost because each bundle is a commit at the station, and a signature, a key
 and a staged file at the base. A file of over half a bundle travels alone.
 
+With that, the threshold of 64 and later changes of the scheduler, the tight fleets were at +2.8% ± 0.8%. The floor is therefore 256 KiB once a recent contact was cut, which gives
+**+1.5% ± 0.4%,** an urgent p99 of +0.5% ± 0.2%, and 71% fewer control bytes. Just before that last step, the presets had a `byte_p99` of +1.2% ± 1.3%, an unchanged urgent p99, and 17% fewer control bytes.
+
 ## What the lower threshold exposed
 
 Two fault cases had never had a member, and failed. Members took every inode of the base's disk. And the log of the version table grew to over 1 MB for 80 rows, on a station with a disk of 3 MB.

@@ -78,6 +78,9 @@ func (p Policy) LimitToContacts(visits []custody.Visit) Policy {
 			}
 		}
 	}
+	if cutCount > 0 { // Contact time is scarce, so smaller bundles are worth their cost.
+		p.FullBytes = min(p.FullBytes, manifest.DefaultMinPieceBytes)
+	}
 	if limitBytes := max(linkBytes, MinRelayBytes) / relayShareDivisor; 2*cutCount > endedCount && limitBytes < p.MaxBundleBytes {
 		p.MaxBundleBytes, p.MaxOfferedCount = limitBytes, shortContactBundleCount
 	}

@@ -75,6 +75,13 @@ func TestShortContactsLimitBundles(t *testing.T) {
 	}
 }
 
+func TestOneCutContactMakesBundlesStartSmaller(t *testing.T) {
+	done, cut := custody.Visit{LinkBytes: 1e9}, custody.Visit{LinkBytes: 1e9, IsCut: true}
+	if before, after := NewPolicy().LimitToContacts([]custody.Visit{done, done}), NewPolicy().LimitToContacts([]custody.Visit{cut, done, done}); before.FullBytes != 1<<20 || after.FullBytes != 256<<10 {
+		t.Errorf("FullBytes = %d before a cut and %d after it, expected 1 MiB and 256 KiB", before.FullBytes, after.FullBytes)
+	}
+}
+
 func TestBundlesGrowWithTheBacklog(t *testing.T) {
 	for offeredBytes, expectedBytes := range map[int64]int64{0: 1 << 20, 64 << 20: 1 << 20, 640 << 20: 10 << 20, 1 << 40: 64 << 20} {
 		policy := NewPolicy().FitToBacklog(offeredBytes, 1)
