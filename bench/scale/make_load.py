@@ -81,7 +81,8 @@ def write_limit_scenario(arguments: argparse.Namespace) -> None:
     ]
     pairs = [(gateway, "base") for gateway in gateways] + list(zip(itertools.cycle(gateways), stations))
     contacts = [make_contact(0, arguments.seconds, gateway, peer, arguments.link_rate) for gateway, peer in pairs]
-    roles = [("base", "base"), *((name, "station") for name in stations), *((name, "relay") for name in gateways)]
+    members = ["base", *(f"base-{number}" for number in range(2, arguments.base_members + 1))]
+    roles = [*((name, "base") for name in members), *((name, "station") for name in stations), *((name, "relay") for name in gateways)]
     write_scenario(arguments.output_directory, [(*role, int(arguments.quota_bytes)) for role in roles], contacts, files)
     print(f"{len(files)} files, {len(contacts)} contacts")
 
@@ -99,6 +100,7 @@ def main() -> None:
     for_bytes.set_defaults(write=write_bytes_scenario, seconds=10_000, link_rate=50e6, quota_bytes=12e9)
     for_limit.add_argument("--stations", type=int, default=500, help="the number of stations")
     for_limit.add_argument("--gateways", type=int, default=16, help="the number of gateways")
+    for_limit.add_argument("--base-members", type=int, default=1, help="the size of the base group")
     for_limit.add_argument("--peak-rate", type=float, default=700e6, help="of the steady load; 30 TB a day is 347e6")
     for_limit.add_argument("--file-bytes", type=float, default=30e6, help="the mean size in the steady load")
     for_limit.add_argument("--burst-files", type=int, default=1_000_000, help="the number of files in the burst")

@@ -69,11 +69,15 @@ func mergeParts(s *scenario.Scenario, options MergeOptions) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	events := orderEvents(parts, options.ClockTolerance.Seconds()*plan.Speed)
+	tolerance, hasGroup := options.ClockTolerance, len(listBaseIndexes(s)) > 1
+	if hasGroup { // A member's link for the others also sets the change time, which dates a delivery, until the file is collected.
+		tolerance += collectionInterval
+	}
+	events := orderEvents(parts, tolerance.Seconds()*plan.Speed)
 	for _, event := range events {
 		r.noteAcceptance(event)
 	}
-	if len(listBaseIndexes(s)) > 1 {
+	if hasGroup {
 		markReplicas(events)
 	}
 	for _, event := range events {

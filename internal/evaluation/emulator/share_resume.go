@@ -57,8 +57,8 @@ func (s *share) resumeNodes(ctx context.Context, earlier *part.Part) error {
 			return err
 		}
 		n.setTime(s.getSeconds())
+		n.settings = config.Default() // Only its directories matter until it is loaded.
 		if isDestroyed := n.replayEvents(eventsByNode[n.Name]); isDestroyed {
-			n.settings = config.Default()
 			return nil
 		}
 		if n.settings, err = config.Load(n.directory); err != nil {
@@ -78,6 +78,8 @@ func (n *node) replayEvents(events []audit.Event) (isDestroyed bool) {
 		case event.Accepted != nil:
 			acceptedPaths[event.Accepted.Path] = true
 			n.followAck(event.Accepted.ID)
+		case event.Delivered != nil && n.emulation.KeepDelivered:
+			n.uplink.keptPaths[n.uplink.locateFile(event.Delivered.Path)] = true
 		case event.Acked != nil:
 			n.acks.removePending([]string{event.Acked.ID})
 		case event.Fault != nil || event.Recovery != nil:

@@ -64,6 +64,11 @@ func (u *uplink) collectDeliveries(nowSeconds float64) error {
 	return nil
 }
 
+// locateFile returns the absolute path of a recorded delivery. That of a version is already absolute.
+func (u *uplink) locateFile(outputPath string) string {
+	return config.ResolvePath(config.ResolvePath(u.base.directory, u.base.settings.OutputDirectory), filepath.FromSlash(outputPath))
+}
+
 func (u *uplink) recordDelivery(path, outputPath string, seconds float64) error {
 	e := u.base.emulation
 	if e.share != nil {
