@@ -2,6 +2,8 @@ package test
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -145,10 +147,75 @@ func TestMemberWithoutAQuorumRefusesAndSaysWhy(t *testing.T) {
 	if files := clitest.SummarizeTree(t, filepath.Join(leader.Directory, "delivered")); len(files) > 0 || g.station.GetStatus().DeliveredFiles > 0 {
 		t.Errorf("a member without a quorum has exposed %d files, or acked some", len(files))
 	}
+	checkContains(t, leader.MustRun("status"), followers[0].Name+", voter, unreachable", "refuses contacts")
+	checkContains(t, fetchMemberPage(t, leader, "metrics"), `courier_group_has_leader{node="base",role="base"} 0`)
+	checkContains(t, fetchMemberPage(t, leader, ""), "needs 2 of 3 voters")
 	for _, follower := range followers {
 		g.startMember(follower)
 	}
 	g.checkMembers(g.members...)
+	leader = clitest.WaitForGroup(t, g.members...)
+	for _, member := range g.members {
+		checkContains(t, member.MustRun("status"), leader.Name+", leader", "(this machine)")
+		checkContains(t, fetchMemberPage(t, member, "metrics"), `courier_group_member_info{member="`+leader.Name+`",member_role="leader"`, "courier_delivered_files_total")
+		checkContains(t, fetchMemberPage(t, member, ""), "led by "+leader.Name)
+	}
+}
+
+// fetchMemberPage accepts any status.
+func fetchMemberPage(t *testing.T, node *clitest.Node, path string) string {
+	t.Helper()
+	response, err := http.Get(node.GetStatus().StatusURL + path)
+	requireSuccess(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	requireSuccess(t, err)
+	return string(body)
+}
+
+// gzip refuses a file that has a second link, and replaces any other by its archive.
+func TestFileThatTheHookRemovesGoesOnEveryMember(t *testing.T) {
+	g, uploads := newBaseGroup(t), t.TempDir()
+	g.Base.Configure(func(settings *config.Config) {
+		settings.DeliveryHook = []string{"sh", "-c", `gzip -1 "$COURIER_DESTINATION" && mv "$COURIER_DESTINATION.gz" "$0"`, uploads}
+	})
+	leader := g.growGroup()
+	absent := g.listOthers(leader)[0]
+	absent.Stop()
+	g.sendFiles(5)
+	clitest.WaitUntil(t, "every file is uploaded", func() bool { return len(clitest.SummarizeTree(t, uploads)) == g.sentCount })
+	g.startMember(absent)
+	g.station.Wait(api.ConditionDelivered)
+	clitest.WaitForGroup(t, g.members...)
+	for _, member := range g.members {
+		clitest.WaitUntil(t, member.Name+" has removed the files", func() bool {
+			paths, err := filepath.Glob(member.GetDeliveredPath("station", "data/*/*"))
+			return err == nil && len(paths) == 0
+		})
+		if log := member.ReadLog(); strings.Contains(log, "delivery hook failed") {
+			t.Errorf("the hook of %s has failed:\n%s", member.Name, log)
+		}
+	}
+}
+
+func TestGroupKeepsItsPushesAndTakesNoneForItself(t *testing.T) {
+	g := newBaseGroup(t)
+	relay := g.AddNode("relay", "relay")
+	leader := g.growGroup()
+	source := clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "table"), 1000)
+	requireExit(t, leader.Run("push", "--fleet", g.Directory, "--to", "base", source), 1, "the base is a group")
+	follower := g.listOthers(leader)[0]
+	follower.MustRun("push", "--fleet", g.Directory, "--to", "relay", source)
+	leader.Kill()
+	clitest.WaitForGroup(t, g.listOthers(leader)...)
+	relay.Start("--peer", follower.Address)
+	clitest.WaitUntil(t, "the push has arrived", func() bool {
+		_, err := os.Stat(filepath.Join(relay.Directory, "inbox", "table"))
+		return err == nil
+	})
+	if history := follower.GetStatus().PushHistory; len(history) != 1 || history[0].Label != "1 file" {
+		t.Errorf("the next leader's pushes are %+v, expected the one of its predecessor", history)
+	}
 }
 
 func TestGroupRestartsFromOneMemberAfterALostQuorum(t *testing.T) {

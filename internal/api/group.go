@@ -1,6 +1,10 @@
 package api
 
-import "fmt"
+import (
+	"fmt"
+
+	"courier/internal/format/display"
+)
 
 // ErrNoLeader reports that the base runs on no member that the asked one can reach. It matches [ErrNotRunning].
 var ErrNoLeader = fmt.Errorf("%w on any member of the base group", ErrNotRunning)
@@ -15,6 +19,12 @@ type Group struct {
 	Members  []GroupMember `json:"members"`
 }
 
+// NewSingleGroup returns the group of a single base.
+func NewSingleGroup(name, version string) Group {
+	self := GroupMember{Name: name, IsVoter: true, IsCaughtUp: true, IsReachable: true, Version: version}
+	return Group{Leader: name, Self: name, IsMember: true, Members: []GroupMember{self}}
+}
+
 // GroupMember describes one machine of a base group.
 type GroupMember struct {
 	Name    string `json:"name"`
@@ -26,9 +36,11 @@ type GroupMember struct {
 	IsReachable bool `json:"is_reachable"`
 	// IsCopying reports that the member copies another's directories, because the log is not enough.
 	IsCopying bool `json:"is_copying"`
+	// HasLostState reports that the member's disk is new or a copy, and that it has not caught up since.
+	HasLostState bool `json:"has_lost_state"`
 	// LagCommands and LackingFiles compare the member, as it last reported, with the newest one.
-	LagCommands  uint64 `json:"lag_commands"`
-	LackingFiles int64  `json:"lacking_files"`
+	LagCommands  int `json:"lag_commands"`
+	LackingFiles int `json:"lacking_files"`
 	// PinnedBytes is the content that the member keeps for the others.
 	PinnedBytes int64  `json:"pinned_bytes"`
 	Version     string `json:"version,omitempty"`
@@ -61,6 +73,18 @@ func (g Group) DescribeRole(member GroupMember) string {
 		return "voter"
 	}
 	return "learner"
+}
+
+// DescribeMember returns one line.
+func (g Group) DescribeMember(member GroupMember) string {
+	description := fmt.Sprintf("%s, %s, %s", member.Name, g.DescribeRole(member), member.DescribeState())
+	if !member.IsCaughtUp {
+		description += fmt.Sprintf(", lacks %s and %s", display.FormatCount(member.LackingFiles, "file"), display.FormatCount(member.LagCommands, "command"))
+	}
+	if member.Name == g.Self {
+		description += " (this machine)"
+	}
+	return description
 }
 
 // DescribeState returns one or two words.

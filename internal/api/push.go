@@ -56,6 +56,8 @@ type PushPlan struct {
 	LastSequence  uint32   `json:"last_sequence"`
 	LastTimestamp int64    `json:"last_timestamp"`
 	RevokedNodes  []string `json:"revoked_nodes,omitempty"`
+	// IsGroup reports that the base is a group, which is no recipient.
+	IsGroup bool `json:"is_group,omitempty"`
 }
 
 // Push is files or settings that the base sends to other nodes.

@@ -79,6 +79,8 @@ type Status struct {
 	Instruments []Instrument `json:"instruments,omitempty"`
 	// Group is set at a member of a base group.
 	Group *Group `json:"group,omitempty"`
+	// IsWithoutBase reports a member that reaches no leader. The status then has only its names, addresses, Group and warnings.
+	IsWithoutBase bool `json:"without_base,omitempty"`
 	// Fleet lists the other known nodes: the base, stations, then relays, each by name.
 	Fleet []Member `json:"fleet"`
 }

@@ -32,9 +32,10 @@ func BuildGroupFiles(directory string, settings config.Config) (member.Files, er
 		},
 		Directory: layout.GetGroupDirectory(), SetAsideDirectory: layout.GetSetAsideDirectory(), IntentPath: filepath.Join(layout.GetLogDirectory(), "intents"),
 	}}
-	replaced, _ := filepath.Glob(filepath.Join(storeDirectory, "replaced-*")) // by 'courier recover'
-	files.LocalPaths = append(replaced, files.LogDirectory, files.Directory, files.SetAsideDirectory, layout.GetStagingDirectory(), layout.GetUploadingDirectory(),
-		lineage.LocateReplicaList(layout.IndexDirectory))
+	files.LocalPaths = []string{
+		files.LogDirectory, files.Directory, files.SetAsideDirectory, layout.GetStagingDirectory(), layout.GetUploadingDirectory(),
+		lineage.LocateReplicaList(layout.IndexDirectory), filepath.Join(storeDirectory, "replaced-*"),
+	}
 	return files, err
 }
 

@@ -11,6 +11,7 @@ import (
 	"courier/internal/api"
 	"courier/internal/fleet"
 	"courier/internal/identity"
+	"courier/internal/push"
 	"courier/internal/push/bundle"
 	"courier/internal/push/desired"
 )
@@ -53,6 +54,12 @@ func planPush(command *cobra.Command, client *api.Client, selectors []string) (*
 	recipients = slices.DeleteFunc(recipients, func(c *identity.Certificate) bool { return slices.Contains(plan.RevokedNodes, c.Name) })
 	if len(recipients) == 0 {
 		return nil, errors.New("nothing was pushed: every selected node is revoked")
+	}
+	if index := slices.IndexFunc(recipients, func(c *identity.Certificate) bool { return c.Role == fleet.RoleBase }); index >= 0 && plan.IsGroup {
+		if recipients = slices.Delete(recipients, index, index+1); len(recipients) == 0 {
+			return nil, addHint(errors.New("nothing was pushed: "+push.GroupRefusal), `see "Maintain it" in docs/group.md`)
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "%s, so it is not a recipient\n", push.GroupRefusal)
 	}
 	return &pushPlan{plan, command, client, authority, selectors, recipients}, nil
 }

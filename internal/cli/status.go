@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -64,6 +65,14 @@ func printStatus(output io.Writer, status api.Status) error {
 		fmt.Fprintf(table, "%s:\t%s\n", label, display.EscapeControl(fmt.Sprintf(format, arguments...)))
 	}
 	printRow("Node", "%s (%s), version %s, listening on %s", status.Name, status.Role, status.Version, status.ListenAddress)
+	if group := status.Group; group != nil {
+		for _, member := range group.Members {
+			printRow("Member", "%s", group.DescribeMember(member))
+		}
+	}
+	if status.IsWithoutBase {
+		return printWarnings(table, status)
+	}
 	printRow("Contact", "%s", status.Departure.Message)
 	if status.Trip != nil {
 		printRow("Trip", "%s", status.Trip)
@@ -159,6 +168,10 @@ func printStatus(output io.Writer, status api.Status) error {
 	if status.DriverURL != "" {
 		printRow("Driver's page", "%s", status.DriverURL)
 	}
+	return printWarnings(table, status)
+}
+
+func printWarnings(table *tabwriter.Writer, status api.Status) error {
 	for _, group := range status.GroupWarnings() {
 		printWarningGroup(table, group)
 	}

@@ -36,6 +36,8 @@ type GroupHost interface {
 	// ListenForMembers and DialMember replace the sockets between members.
 	ListenForMembers() net.Listener
 	DialMember(ctx context.Context, network, address string) (net.Conn, error)
+	// GetRetainedLogBytes returns [group.Options.RetainedLogBytes].
+	GetRetainedLogBytes() uint64
 }
 
 // A groupMember is the part of a daemon that outlasts the terms in which the base runs on its machine.
@@ -89,7 +91,7 @@ func (d *daemon) serveNode(ctx context.Context, pushState *push.StateFile) error
 		defer unlock()
 	}
 	g := &groupMember{process: d, name: key.Name}
-	if err := g.openMember(key); err != nil {
+	if err := g.openMember(key, pushState); err != nil {
 		return err
 	}
 	// The member outlasts the base, whose last changes it commits.
@@ -103,20 +105,22 @@ func (d *daemon) serveNode(ctx context.Context, pushState *push.StateFile) error
 	return services.Wait()
 }
 
-func (g *groupMember) openMember(key *identity.Member) (err error) {
+func (g *groupMember) openMember(key *identity.Member, pushState *push.StateFile) (err error) {
 	d := g.process
 	if g.files, err = base.BuildGroupFiles(d.Directory, d.Config); err != nil {
 		return err
 	}
-	options := member.Options{Key: key, FS: d.FS, Files: g.files, Logger: d.Logger, Handler: g.newLeaderHandler(), Version: version.String()}
+	options := member.Options{
+		Key: key, FS: d.FS, Files: g.files, Logger: d.Logger, Handler: g.newLeaderHandler(), Version: version.String(), HasHook: len(d.Config.DeliveryHook) > 0,
+	}
 	if host, isGroupHost := d.Host.(GroupHost); isGroupHost {
-		options.Listener, options.Dial = host.ListenForMembers(), host.DialMember
+		options.Listener, options.Dial, options.RetainedLogBytes = host.ListenForMembers(), host.DialMember, host.GetRetainedLogBytes()
 	} else if options.Dial = (&net.Dialer{}).DialContext; d.Config.GroupListen == "" {
 		return fmt.Errorf("%s is a member of a base group, and needs group_listen = %q", key.Name, key.Address)
 	} else if options.Listener, err = net.Listen("tcp", d.Config.GroupListen); err != nil {
 		return fmt.Errorf("listen for the other members: %w", err)
 	}
-	if err = g.foundGroupIfDue(key); err == nil {
+	if err = g.foundGroupIfDue(key, pushState); err == nil {
 		g.Member, err = member.Open(options)
 	}
 	if err != nil {
@@ -126,7 +130,7 @@ func (g *groupMember) openMember(key *identity.Member) (err error) {
 }
 
 // foundGroupIfDue first opens the store as a single base, which notices a restore and converts old formats.
-func (g *groupMember) foundGroupIfDue(key *identity.Member) error {
+func (g *groupMember) foundGroupIfDue(key *identity.Member, pushState *push.StateFile) error {
 	d := g.process
 	if founding, err := g.files.ReadFounding(d.FS); err != nil || !founding.IsDue {
 		return err
@@ -142,7 +146,7 @@ func (g *groupMember) foundGroupIfDue(key *identity.Member) error {
 	}
 	service.GetCore().Node.FlushStart()
 	fileCount := role.GetStoreStatus(service).DeliveredFiles
-	if err := service.GetCore().Node.Close(); err != nil {
+	if err := errors.Join(service.GetCore().Node.Close(), pushState.SaveForGroup()); err != nil {
 		return err
 	}
 	d.Logger.Info("the base becomes the first member of a group")
@@ -223,13 +227,13 @@ func (g *groupMember) followUntilTerm(ctx context.Context) (*mirror.FS, error) {
 // serveTerm runs the base as a single one runs, except for its file system. The end of the term is its power cut.
 func (g *groupMember) serveTerm(ctx context.Context, term *mirror.FS, pushState *push.StateFile) error {
 	defer term.Close()
-	d := &daemon{Options: g.process.Options, identity: g.process.identity, isTrial: g.process.isTrial, resumeWatchdog: func() {}, member: g}
+	d := &daemon{Options: g.process.Options, identity: g.process.identity, resumeWatchdog: func() {}, member: g}
 	d.FS, d.Config.Listen, d.Config.StatusListen = term, g.contactAddress, ""
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(term.GetLifetime(), func() { cancel(context.Cause(term.GetLifetime())) })()
-	err := d.serve(ctx, pushState)
-	if cause := context.Cause(term.GetLifetime()); cause != nil && !errors.Is(err, push.ErrRestart) {
+	err := d.serve(ctx, pushState.LoadGroupState(term))
+	if cause := context.Cause(term.GetLifetime()); cause != nil {
 		d.Logger.Warn("the base has stopped on this member", "reason", cause)
 		return nil
 	}
@@ -304,12 +308,11 @@ func (d *daemon) registerGroupEndpoints(server *api.Server, restart func(cause e
 		server.RefuseEndpoint(api.GroupRemoveEndpoint.Name, fmt.Errorf("%s is a single base, and in no group", name))
 		server.RefuseEndpoint(api.GroupAddEndpoint.Name, fmt.Errorf("%w as a member of a group yet", api.ErrNotRunning))
 		api.GroupStatusEndpoint.Handle(server, func(context.Context, api.Empty) (api.Group, error) {
-			self := api.GroupMember{Name: name, Address: d.Config.GroupListen, IsVoter: true, IsCaughtUp: true, IsReachable: true, Version: version.String()}
-			return api.Group{Leader: name, Self: name, IsMember: true, Members: []api.GroupMember{self}}, nil
+			return api.NewSingleGroup(name, version.String()), nil
 		})
 		api.GroupFoundEndpoint.Handle(server, func(context.Context, api.Empty) (api.Empty, error) {
-			if d.GetCore().IsOnTrial() {
-				return api.Empty{}, errors.New("the base is trying a pushed binary, and may yet return to its previous release; repeat the command afterwards")
+			if d.getStoreStatus().Applied.TrialSequence != 0 {
+				return api.Empty{}, errors.New("the base is trying a push, and may yet return to its previous release or settings; repeat the command afterwards")
 			}
 			key, err := d.loadMemberKey()
 			if key != nil {

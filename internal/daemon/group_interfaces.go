@@ -150,7 +150,10 @@ func (g *groupMember) getStatus(ctx context.Context, isLocal bool) (status api.S
 		return status, context.Cause(ctx)
 	} else if err != nil {
 		d := g.process
-		status = g.describeMember(api.Status{Name: d.identity.Name, Role: d.identity.Role.String(), Time: d.Clock.Now().UTC(), Waiting: []api.ReasonTotal{}, Contacts: []api.Contact{}, Fleet: []api.Member{}})
+		status = g.describeMember(api.Status{
+			Name: d.identity.Name, Role: d.identity.Role.String(), Time: d.Clock.Now().UTC(), IsWithoutBase: true,
+			Waiting: []api.ReasonTotal{}, Contacts: []api.Contact{}, Fleet: []api.Member{},
+		})
 	}
 	status.Version, status.ListenAddress, status.Group.Self = version.String(), g.contactAddress, g.name
 	g.process.addStatusPage(&status)

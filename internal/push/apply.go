@@ -226,6 +226,9 @@ type content struct {
 func (c content) getOrigin() origin { return origin{c.id.String(), c.id.Sequence, c.timestamp} }
 
 func (s *Service) applyContent(push content) error {
+	if s.state.isShared {
+		return refusal{GroupRefusal, errors.ErrUnsupported}
+	}
 	switch push.kind {
 	case bundle.KindFiles, bundle.KindUpgrade:
 		return s.installFiles(push)

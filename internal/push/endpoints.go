@@ -39,6 +39,7 @@ func (s *Service) preparePush(_ context.Context, certificates [][]byte) (plan ap
 			plan.RevokedNodes = append(plan.RevokedNodes, certificate.Name)
 		}
 	}
+	plan.IsGroup = s.state.isShared
 	s.core.Node.WithState(func(state *node.State) {
 		for id := range state.Ledger.GetSettledPushes().All() {
 			plan.LastSequence = max(plan.LastSequence, id.Sequence)

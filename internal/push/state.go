@@ -195,7 +195,10 @@ func (s *savedState) getOutcome() custody.PushOutcome {
 // concurrent use.
 type StateFile struct {
 	fileSystem vfs.FS
-	directory  string
+	directory  string // the node's
+	path       string
+	// isShared is set for the state of a base group.
+	isShared bool
 	// loadErr is set if the file cannot be read. The node then applies no push, because any could be a replay.
 	loadErr error
 
@@ -210,7 +213,11 @@ type StateFile struct {
 
 // LoadState reads the state in a node directory, which the caller has locked.
 func LoadState(fileSystem vfs.FS, directory string) *StateFile {
-	f := &StateFile{fileSystem: fileSystem, directory: directory}
+	return loadState(fileSystem, directory, filepath.Join(directory, StateFileName))
+}
+
+func loadState(fileSystem vfs.FS, directory, path string) *StateFile {
+	f := &StateFile{fileSystem: fileSystem, directory: directory, path: path}
 	var state *savedState
 	log, _, err := recordlog.Open(fileSystem, f.getPath(), stateFormat, func(_ int64, record []byte) error {
 		return json.Unmarshal(record, &state)
@@ -252,7 +259,7 @@ func (f *StateFile) CheckFormat() error {
 	return nil
 }
 
-func (f *StateFile) getPath() string { return filepath.Join(f.directory, StateFileName) }
+func (f *StateFile) getPath() string { return f.path }
 
 // get returns the durable state. It does not block.
 func (f *StateFile) get() *savedState { return f.current.Load() }

@@ -11,11 +11,26 @@ groups:
 
       - alert: CourierNodeWarning
         expr: >
-          courier_warning{code!~"clock_skew|member_overdue|member_unhealthy"}
+          courier_warning{code!~"clock_skew|member_overdue|member_unhealthy|group_no_quorum|group_member_.*"}
           unless on (job, instance, node) courier_node_info{state=~"lost|retired|revoked"}
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} reports {{ $labels.code }}."}
+
+      - alert: CourierGroupHasNoLeader
+        # Scrape every member of a base group. An election takes seconds, and the start after a power cut half a minute.
+        expr: courier_group_has_leader == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The base group member at {{ $labels.instance }} has no leader, and refuses contacts."}
+
+      - alert: CourierGroupMemberIsBehind
+        expr: >
+          max by (job, node, member) (courier_group_member_lacking_files
+          and on (job, instance, member) courier_group_member_caught_up == 0)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Member {{ $labels.member }} of the base group is dead or behind, and lacks {{ $value }} files."}
 
       - alert: CourierStationRefusesFiles
         expr: >

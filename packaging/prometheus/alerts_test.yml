@@ -75,3 +75,23 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, node: bad, role: station, state: never-seen}
             exp_annotations: {summary: "bad has been enrolled for over 7 days and has never reported."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'courier_group_has_leader{node="base", instance="bad"}', values: 0x20}
+      - {series: 'courier_group_has_leader{node="base", instance="good"}', values: 1x9 0 1x10}
+      - {series: 'courier_group_member_caught_up{node="base", instance="good", member="bad"}', values: 0x20}
+      - {series: 'courier_group_member_caught_up{node="base", instance="good", member="good"}', values: 1x20}
+      - {series: 'courier_group_member_lacking_files{node="base", instance="good", member="bad"}', values: 7x20}
+      - {series: 'courier_group_member_lacking_files{node="base", instance="good", member="good"}', values: 3x20}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: CourierGroupHasNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, node: base, instance: bad}
+            exp_annotations: {summary: "The base group member at bad has no leader, and refuses contacts."}
+      - eval_time: 15m
+        alertname: CourierGroupMemberIsBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, node: base, member: bad}
+            exp_annotations: {summary: "Member bad of the base group is dead or behind, and lacks 7 files."}

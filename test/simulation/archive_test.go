@@ -42,7 +42,7 @@ func newArchive(t *trial) *archive {
 func (a *archive) observeBeforeMutation(op vfs.Op, path string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.awaitsSync && a.hasSynced {
+	if a.awaitsSync && (a.hasSynced || a.trial.group != nil && op != vfs.OpWrite) {
 		a.recordDeliveries()
 	}
 	a.hasSynced = op == vfs.OpSyncDirectory || op == vfs.OpSync
@@ -60,7 +60,10 @@ func (a *archive) observeDeliveries() {
 }
 
 func (a *archive) recordDeliveries() {
-	a.awaitsSync = false
+	if a.awaitsSync = false; a.trial.group != nil { // A majority has a file durably before it appears.
+		a.trial.group.recordMemberTrees()
+		return
+	}
 	isDurable := func(path string, _ vfs.Stamp) bool {
 		isDurable := a.trial.base.disk.IsDurable(path)
 		a.awaitsSync = a.awaitsSync || !isDurable
@@ -104,28 +107,31 @@ func (a *archive) moveFiles() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.recordDeliveries()
-	walkFiles(a.trial.base.disk, outputDirectory, func(path string, info fs.FileInfo) {
-		if !a.trial.drawChance(4) && vfs.GetStamp(info) == a.seen[path] {
-			a.removeFile(path)
+	m := a.trial.base
+	if a.trial.group != nil {
+		m = workload.SelectOne(a.trial.random, a.trial.group.members)
+	}
+	walkFiles(m.disk, outputDirectory, func(path string, info fs.FileInfo) {
+		if stamp := vfs.GetStamp(info); !a.trial.drawChance(4) && (stamp == a.seen[path] || m.memberKey != nil && !m.isRebuilding && m.tree.seen[pathInode{path, stamp.Inode}]) {
+			a.removeFile(m.disk, path)
 		}
 	})
 }
 
 // removeFile also removes the directory if that becomes empty, which docs/base.md allows at any time.
-func (a *archive) removeFile(path string) {
-	disk := a.trial.base.disk
+func (a *archive) removeFile(disk vfs.FS, path string) {
 	a.trial.trace.addEvent("the uplink takes %s", path)
 	if disk.Remove(path) == nil && disk.SyncDirectory(filepath.Dir(path)) == nil && strings.HasPrefix(path, outputDirectory) {
 		_ = disk.Remove(filepath.Dir(path)) // It fails unless the directory is empty.
 	}
 }
 
-func (a *archive) runDeliveryHook(variables map[string]string) {
+func (a *archive) runDeliveryHook(disk vfs.FS, variables map[string]string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.recordDeliveries()
 	if variables["COURIER_IS_GROWING"] == "true" {
-		a.uploadGrowingFile(variables)
+		a.uploadGrowingFile(disk, variables)
 		return
 	}
 	event := rules.HookEvent{
@@ -133,12 +139,12 @@ func (a *archive) runDeliveryHook(variables map[string]string) {
 		IsCurrent: variables["COURIER_IS_CURRENT"] == "true", IsFinished: variables["COURIER_IS_FINISHED"] == "true",
 	}
 	destination := variables["COURIER_DESTINATION"]
-	content, err := vfs.ReadFile(a.trial.base.disk, destination)
+	content, err := vfs.ReadFile(disk, destination)
 	if err == nil {
 		event.ActualSHA256 = workload.ComputeSHA256(content)
 	}
 	a.trial.recordEvent(event)
 	if err == nil && a.trial.hasFeature(featureMovingHook) {
-		a.removeFile(destination)
+		a.removeFile(disk, destination)
 	}
 }

@@ -172,9 +172,7 @@ func (t *trial) injectBlackout() {
 		t.skipTime(duration)
 		return
 	}
-	for _, m := range t.listMachines() {
-		m.stopProcess()
-	}
+	t.stopMachines()
 	time.Sleep(duration)
 }
 
@@ -260,6 +258,9 @@ func (t *trial) endFaults() {
 		m.freeDisk()
 		m.finishGrowingFiles()
 		m.cancelCrash()
+	}
+	if t.group != nil {
+		t.group.endFaults()
 	}
 	t.openContacts.Wait()
 }

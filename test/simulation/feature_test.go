@@ -23,6 +23,8 @@ const (
 	featureConcurrentHook feature = "concurrent-hook"
 	featureNoRoster       feature = "no-roster"    // as in a fleet that release 0.2.0 has enrolled
 	featureSparseFiles    feature = "sparse-files" // the disks can punch holes
+	// featureBaseGroup gives the base three members, with faults of their own. Only -enable selects it, and it needs the seeded runtime.
+	featureBaseGroup feature = "base-group"
 )
 
 // The workload.
@@ -72,14 +74,18 @@ var allFeatures = []feature{
 // drawFeatures returns the features that seed and the flags select.
 func drawFeatures(t *testing.T, seed uint64) []feature {
 	random, required, omitted := rand.New(rand.NewPCG(seed, 1)), parseFeatures(t, *enabled), parseFeatures(t, *disabled)
-	return slices.DeleteFunc(slices.Clone(allFeatures), func(f feature) bool {
+	var optional []feature
+	if slices.Contains(required, featureBaseGroup) { // These faults are those of a single machine.
+		optional, omitted = []feature{featureBaseGroup}, append(omitted, featureBaseRestore, featureBaseDiskLoss, featureHookRemoval)
+	}
+	return append(slices.DeleteFunc(slices.Clone(allFeatures), func(f feature) bool {
 		return random.IntN(2) == 0 && !slices.Contains(required, f) || slices.Contains(omitted, f)
-	})
+	}), optional...)
 }
 
 func parseFeatures(t *testing.T, list string) (features []feature) {
 	for name := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
-		if !slices.Contains(allFeatures, feature(name)) {
+		if !slices.Contains(allFeatures, feature(name)) && feature(name) != featureBaseGroup {
 			t.Fatalf("unknown feature %q: expected one of %v", name, allFeatures)
 		}
 		features = append(features, feature(name))

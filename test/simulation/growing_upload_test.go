@@ -24,7 +24,7 @@ type growingUploads struct {
 }
 
 // uploadGrowingFile checks that a hook cannot take a growing file for a delivery.
-func (a *archive) uploadGrowingFile(variables map[string]string) {
+func (a *archive) uploadGrowingFile(disk vfs.FS, variables map[string]string) {
 	path := filepath.Join(growingDirectory, variables["COURIER_STATION"], variables["COURIER_SOURCE_PATH"])
 	a.trial.trace.addEvent("the hook gets %s", path)
 	if variables["COURIER_DESTINATION"] != path || variables["COURIER_IS_CURRENT"] != "false" || variables["COURIER_IS_FINISHED"] != "false" {
@@ -33,7 +33,7 @@ func (a *archive) uploadGrowingFile(variables map[string]string) {
 	if a.growingUploads.sizeByInode == nil {
 		a.growingUploads.sizeByInode = map[uint64]int64{}
 	}
-	if info, err := a.trial.base.disk.Stat(path); err == nil {
+	if info, err := disk.Stat(path); err == nil {
 		a.growingUploads.sizeByInode[vfs.GetStamp(info).Inode] = info.Size()
 	}
 }
@@ -46,6 +46,9 @@ func (a *archive) checkGrowingUploads() {
 	}
 	if end := a.trial.hookFailsUntil.Load(); end != nil && end.After(uploads.healthySince) {
 		uploads.healthySince = *end
+	}
+	if g := a.trial.group; g != nil && g.recoveredAt.After(uploads.healthySince) {
+		uploads.healthySince = g.recoveredAt
 	}
 	if !a.trial.hasFeature(featureGrowingHook) || time.Since(uploads.healthySince) < maxGrowingUploadDelay {
 		return

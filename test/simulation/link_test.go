@@ -14,6 +14,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/daemon"
+	"courier/internal/fleet"
 	"courier/test/promises/rules"
 	"courier/test/promises/workload"
 )
@@ -91,7 +92,7 @@ func (t *trial) startContact(first, second *machine, l *link) {
 		})
 	}
 	t.openContacts.Go(func() {
-		if t.waitUntilDone(processes, l.minDuration) && second == t.base && first.getRole() == rules.RoleRelay && l.fault == "" {
+		if t.waitUntilDone(processes, l.minDuration) && second.Role == fleet.RoleBase && first.getRole() == rules.RoleRelay && l.fault == "" {
 			t.recordEvent(rules.ContactDoneEvent{StartIndex: startIndex, Relay: first.Name})
 		}
 		conns[0].Close()

@@ -22,14 +22,16 @@ import (
 // A process is one call of [daemon.Run], for which it implements [daemon.Host]. Goroutines cannot be
 // killed, so those of a killed process run to their end without reaching the disk, a peer or a client.
 type process struct {
-	machine *machine
-	cancel  context.CancelFunc
-	exited  chan struct{}
-	hasHook bool
-	exitErr error // set before exited is closed
+	machine  *machine
+	lifetime context.Context
+	cancel   context.CancelFunc
+	exited   chan struct{}
+	hasHook  bool
+	exitErr  error // set before exited is closed
 
 	api      listener[http.Handler]
 	contacts listener[contactHandler]
+	members  *memberListener
 	isKilled atomic.Bool
 	// mutationsUntilKill counts down to a kill in the middle of whatever the node is doing.
 	mutationsUntilKill atomic.Int64
@@ -39,10 +41,13 @@ type contactHandler = func(context.Context, daemon.Link)
 
 func (m *machine) startProcess() *process {
 	ctx, cancel := context.WithCancel(context.Background())
-	p := &process{machine: m, cancel: cancel, exited: make(chan struct{})}
+	p := &process{machine: m, lifetime: ctx, cancel: cancel, exited: make(chan struct{})}
 	p.mutationsUntilKill.Store(m.mutationsUntilRecoveryKill)
 	m.mutationsUntilRecoveryKill = 0
 	handler := slog.NewTextHandler(m.trial.trace, &slog.HandlerOptions{Level: slog.LevelDebug}).WithAttrs([]slog.Attr{slog.String("node", m.Name)})
+	if m.memberKey != nil {
+		handler = handler.WithAttrs([]slog.Attr{slog.String("at", m.memberKey.Name)})
+	}
 	logger := slog.New(copyDropHandler{handler, m.trial})
 	disk := sharedDisk{m.disk, m.trial.hasFeature(featureSparseFiles)}
 	options := daemon.Options{
@@ -71,6 +76,9 @@ func (p *process) interceptOperation(op vfs.Op, path string) error {
 	t := p.machine.trial
 	if op.IsMutation() && !p.isKilled.Load() {
 		addLatency(2 * time.Millisecond)
+		if stall := time.Until(p.machine.stalledUntil); stall > 0 {
+			time.Sleep(stall)
+		}
 		if p.machine.Role == fleet.RoleBase {
 			t.archive.observeBeforeMutation(op, path)
 		}
@@ -117,7 +125,7 @@ func (p *process) RunHook(_ context.Context, _ []string, variables map[string]st
 	if end := p.machine.trial.hookFailsUntil.Load(); end != nil && time.Now().Before(*end) {
 		return syscall.EHOSTDOWN
 	}
-	p.machine.trial.archive.runDeliveryHook(variables)
+	p.machine.trial.archive.runDeliveryHook(p.machine.disk, variables)
 	return nil
 }
 

@@ -44,6 +44,7 @@ type trial struct {
 
 	random           *rand.Rand
 	base             *machine
+	group            *baseGroup // nil for a single base
 	stations, relays []*machine
 	clients
 }
@@ -65,9 +66,10 @@ func (t *trial) runInBubble(test *testing.T, scenario func(*trial)) rules.Verdic
 		t.trace.startedAt = time.Now()
 		t.createFleet()
 		scenario(t)
-		for _, m := range t.listMachines() {
-			m.stopProcess()
+		if t.group != nil {
+			t.group.compareMembers()
 		}
+		t.stopMachines()
 		t.openContacts.Wait()
 		time.Sleep(time.Minute) // for the timers of stopped nodes
 	})
@@ -90,6 +92,9 @@ func (t *trial) createFleet() {
 		t.relays = append(t.relays, t.createMachine(self))
 	}
 	t.writeRoster()
+	if t.hasFeature(featureBaseGroup) {
+		t.createGroup()
+	}
 	for _, m := range t.listMachines() {
 		m.recordListing()
 		m.takeBackup()
@@ -110,6 +115,16 @@ func (t *trial) writeRoster() {
 
 func (t *trial) listMachines() []*machine {
 	return slices.Concat([]*machine{t.base}, t.stations, t.relays)
+}
+
+func (t *trial) stopMachines() {
+	machines := t.listMachines()
+	if t.group != nil {
+		machines = append(machines, t.group.members...)
+	}
+	for _, m := range machines {
+		m.stopProcess()
+	}
 }
 
 // A step is something that a client, an instrument or a fault does. It needs feature, unless that is empty.
@@ -160,7 +175,7 @@ func (t *trial) listSteps() []step {
 // runRandomHistory runs random steps, and then lets the fleet finish its work without faults.
 func (t *trial) runRandomHistory() {
 	var choices []func()
-	for _, s := range t.listSteps() {
+	for _, s := range slices.Concat(t.listSteps(), t.listGroupSteps()) {
 		if s.feature == "" || t.hasFeature(s.feature) {
 			choices = append(choices, slices.Repeat([]func(){s.run}, s.weight)...)
 		}
@@ -186,7 +201,9 @@ func (t *trial) runRandomHistory() {
 
 // passTime lets the nodes and the instruments work.
 func (t *trial) passTime(duration time.Duration) {
-	time.Sleep(duration)
+	if time.Sleep(duration); t.group != nil {
+		t.group.maintainMembers()
+	}
 	t.archive.observeGrowingFiles()
 	for _, m := range t.listMachines() {
 		if m.isFull && time.Now().After(m.fullUntil) {

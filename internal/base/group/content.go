@@ -29,12 +29,22 @@ type proposal struct {
 	number               uint64
 	command, description []byte
 	holders              []MemberID
+	isOrdered            bool
 }
 
 // Propose queues a command, which must not be empty. contentDescription is empty if the command has no content, and
 // otherwise the host has fsynced that content. Commands with content may overtake each other. A command is committed
 // in the current term or never: it is lost if [Status.AppliedTerm] grows before it is in [Output.Commands].
 func (r *Replica) Propose(command, contentDescription []byte) error {
+	return r.queueProposal(command, contentDescription, false)
+}
+
+// ProposeInOrder is [Replica.Propose] for a command that overtakes no earlier one of this method.
+func (r *Replica) ProposeInOrder(command, contentDescription []byte) error {
+	return r.queueProposal(command, contentDescription, true)
+}
+
+func (r *Replica) queueProposal(command, contentDescription []byte, isOrdered bool) error {
 	if len(command) == 0 || max(len(command), len(contentDescription)) > MaxCommandBytes {
 		return fmt.Errorf("propose a command of %d bytes with a description of %d: expected 1 to %d bytes", len(command), len(contentDescription), MaxCommandBytes)
 	} else if !r.isLeading() {
@@ -48,7 +58,7 @@ func (r *Replica) Propose(command, contentDescription []byte) error {
 		return fmt.Errorf("%w: %d bytes of commands are waiting", ErrBusy, queuedBytes)
 	}
 	r.proposalCount++
-	p := &proposal{r.proposalCount, command, contentDescription, []MemberID{r.options.ID}}
+	p := &proposal{r.proposalCount, command, contentDescription, []MemberID{r.options.ID}, isOrdered}
 	r.proposals = append(r.proposals, p)
 	r.requestContent(p)
 	return nil
@@ -100,9 +110,10 @@ func (r *Replica) appendProposals() {
 	if !r.isLeading() || r.isChangingMembers {
 		return
 	}
-	voters, isRefused := r.applied.Members.ListVoters(), false
+	voters, isRefused, isOrderBlocked := r.applied.Members.ListVoters(), false, false
 	r.proposals = slices.DeleteFunc(r.proposals, func(p *proposal) bool {
-		if isRefused || len(p.description) > 0 && !isMajority(voters, func(id MemberID) bool { return slices.Contains(p.holders, id) }) {
+		lacksContent := len(p.description) > 0 && !isMajority(voters, func(id MemberID) bool { return slices.Contains(p.holders, id) })
+		if isOrderBlocked = isOrderBlocked || p.isOrdered && lacksContent; isRefused || lacksContent || p.isOrdered && isOrderBlocked {
 			return false
 		}
 		isRefused = r.node.Propose(p.command) != nil // The log is full, or the leader is handing over.

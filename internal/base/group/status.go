@@ -28,6 +28,8 @@ type Status struct {
 	AppliedTerm uint64
 	// HasCurrentCommit reports that AppliedTerm is the newest term that this member knows.
 	HasCurrentCommit bool
+	// IsStale is [State.IsStale].
+	IsStale bool
 	// ReleaseIndex is the last command whose content every member has reported. The host must be able to send later content.
 	ReleaseIndex uint64
 	Members      []MemberStatus
@@ -48,7 +50,7 @@ func (r *Replica) ReportProgress(progress Progress) { r.progress = progress }
 // GetStatus returns the status as of the last [Replica.Flush].
 func (r *Replica) GetStatus() Status {
 	status := Status{Leader: r.leader, LeadingTerm: r.leadingTerm, AppliedTerm: r.applied.Term, ReleaseIndex: r.applied.CommandIndex}
-	status.HasCurrentCommit = r.applied.Term == r.log.Term
+	status.HasCurrentCommit, status.IsStale = r.applied.Term == r.log.Term, r.log.IsStale
 	for _, member := range r.applied.Members {
 		completeIndex := r.getReport(member.ID).completeIndex
 		status.Members = append(status.Members, MemberStatus{member, r.isCaughtUp(member.ID), completeIndex})

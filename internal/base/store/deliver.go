@@ -36,7 +36,7 @@ func (s *Store) runDeliverer() {
 		}
 		start := time.Now()
 		s.deliverVerified()
-		s.waitForNextBatch(min(batchPauseFactor*time.Since(start), maxBatchPause))
+		s.waitForNextBatch(min(s.computeBatchPause(time.Since(start)), maxBatchPause))
 	}
 }
 

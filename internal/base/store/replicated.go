@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"courier/internal/base/store/delivery"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -18,6 +20,14 @@ func (s *Store) newStaging() delivery.Staging {
 		return groupDeliverer{deliverer{s}, replicated}
 	}
 	return deliverer{s}
+}
+
+// computeBatchPause is shorter in a group, whose batches mostly wait for the other members. Those idle during a pause.
+func (s *Store) computeBatchPause(batchTime time.Duration) time.Duration {
+	if _, isGroup := s.fs.(vfs.Replicated); isGroup {
+		return batchTime / 4
+	}
+	return batchPauseFactor * batchTime
 }
 
 type groupDeliverer struct {

@@ -13,6 +13,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/identity"
 	"courier/internal/node/lineage"
+	"courier/internal/push"
 	"courier/internal/storage/vfs"
 )
 
@@ -70,7 +71,7 @@ func (r *recovery) leaveGroup(files member.Files, settings config.Config) error 
 			err = errors.Join(err, lineage.CreateRestored(vfs.OS, directory))
 		}
 	}
-	if err != nil {
+	if err := errors.Join(err, push.AdoptGroupState(vfs.OS, r.Directory)); err != nil {
 		return err
 	}
 	for _, path := range []string{files.Directory, files.LogDirectory, filepath.Join(r.Directory, member.FoundingFileName), filepath.Join(r.Directory, identity.MemberFileName)} {

@@ -2,6 +2,7 @@
 package metrics
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -40,6 +41,15 @@ func (s statusCollector) Collect(output chan<- prometheus.Metric) {
 		Name: s.Name, Role: s.Role, Kind: s.Kind, Version: s.Version, State: api.MemberActive, LastSeenAt: s.Time, ReportedAt: s.Time,
 		UsedBytes: s.UsedBytes, QuotaBytes: s.QuotaBytes, DamagedPieces: s.DamagedPieces, ClockSkewSeconds: s.ClockSkewSeconds,
 		WarningCodes: api.ListWarningCodes(s.Warnings), Backlog: &s.Backlog,
+	}
+	if s.Role == "base" {
+		writer{output, self, s.Time}.writeGroup(cmp.Or(s.Group, new(api.NewSingleGroup(s.Name, s.Version))))
+	}
+	if s.IsWithoutBase { // Zeros would look like resets of the counters.
+		for _, code := range self.WarningCodes {
+			writer{output, self, s.Time}.writeWarning(code)
+		}
+		return
 	}
 	for _, member := range append([]api.Member{self}, s.Fleet...) {
 		writer{output, member, s.Time}.writeMember()
@@ -99,7 +109,7 @@ func (w writer) writeMember() {
 	w.writeGauge("clock_skew_seconds", "System clock minus fleet time.", float64(member.ClockSkewSeconds))
 	w.writeCounter("damaged_pieces_total", "Stored pieces that failed verification since the daemon started.", int64(member.DamagedPieces))
 	for _, code := range member.WarningCodes {
-		w.writeGauge("warning", "1 for each active warning.", 1, "code", code)
+		w.writeWarning(code)
 	}
 	if member.Backlog != nil {
 		w.writeBacklog(member.Backlog)
@@ -116,6 +126,10 @@ func (w writer) writeMember() {
 			w.writeGauge("latency_seconds", help, float64(delivery.SlowLatencySeconds), "percentile", "90")
 		}
 	}
+}
+
+func (w writer) writeWarning(code string) {
+	w.writeGauge("warning", "1 for each active warning.", 1, "code", code)
 }
 
 func (w writer) writeBacklog(backlog *api.Backlog) {

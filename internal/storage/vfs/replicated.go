@@ -1,9 +1,6 @@
 package vfs
 
-import (
-	"crypto/sha256"
-	"time"
-)
+import "crypto/sha256"
 
 // Replicated is the [FS] of the leader of a base group. A change in one of its replicated directories takes effect on any
 // member only once a majority has it durably, and every change fails once the leader has lost its term. A write becomes
@@ -19,13 +16,22 @@ type Replicated interface {
 	CopyAhead(path string, digest [sha256.Size]byte) error
 	// DescribeRename applies to the next rename of the local file at path into a replicated directory.
 	DescribeRename(path string, description RenameDescription)
+	// StartBatch returns a tree whose renames of local files into a directory of delivered files only begin, and share their commits.
+	StartBatch(confined Tree) RenameBatch
 	// ListIntents returns the intents of the renames that have happened since the last ClearIntents, and possibly earlier ones.
 	ListIntents() ([][]byte, error)
 	// ClearIntents allows the group to forget the intents so far.
 	ClearIntents()
-	// ReportRemoval removes from every member each of paths that has this size and modification time, after another
-	// program has removed the file here. It does not wait.
-	ReportRemoval(sizeBytes int64, modTime time.Time, paths ...string)
+	// ReportRemoval removes the file at path from the other members, after another program has removed it or left a stub
+	// here. It does not wait, and does nothing if this member still has a file of sizeBytes there.
+	ReportRemoval(path string, sizeBytes int64)
+}
+
+// A RenameBatch is safe for concurrent use.
+type RenameBatch interface {
+	Tree
+	// Finish waits for the renames that have begun, and returns the error of each that has failed, by its source.
+	Finish() map[string]error
 }
 
 // RenameDescription is what the other members of a base group need to know about a delivery.
@@ -43,11 +49,4 @@ func ConfirmLeadership(fileSystem FS) error {
 		return replicated.ConfirmLeadership()
 	}
 	return nil
-}
-
-// ReportRemoval is [Replicated.ReportRemoval]. It does nothing on any other file system.
-func ReportRemoval(fileSystem FS, sizeBytes int64, modTime time.Time, paths ...string) {
-	if replicated, isReplicated := fileSystem.(Replicated); isReplicated {
-		replicated.ReportRemoval(sizeBytes, modTime, paths...)
-	}
 }

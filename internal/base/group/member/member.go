@@ -40,6 +40,8 @@ type Options struct {
 	// Handler serves the requests of [Member.RoundTrip].
 	Handler http.Handler
 	Version string
+	// HasHook is that of [mirror.Options].
+	HasHook bool
 	// RetainedLogBytes, which only tests set, is that of [group.Options].
 	RetainedLogBytes uint64
 }
@@ -87,7 +89,9 @@ func Open(options Options) (*Member, error) {
 	}
 	err := options.Files.checkOrigin(options.FS, options.Logger)
 	if err == nil {
-		m.mirror, err = mirror.Open(mirror.Options{FS: options.FS, Layout: options.Files.Layout, Peers: network{m}, Logger: m.logger, OnProgress: m.wakeup.Notify})
+		m.mirror, err = mirror.Open(mirror.Options{
+			FS: options.FS, Layout: options.Files.Layout, Peers: network{m}, Logger: m.logger, HasHook: options.HasHook, OnProgress: m.wakeup.Notify,
+		})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the member of the base group: %w", err)
@@ -161,6 +165,9 @@ func (m *Member) WaitForTerm(ctx context.Context) (term *mirror.FS, err error) {
 		term = m.view.term
 		return term != nil && term.GetLifetime().Err() == nil
 	})
+	if err == nil {
+		term.PrepareTree()
+	}
 	return term, err
 }
 

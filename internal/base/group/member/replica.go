@@ -89,7 +89,7 @@ func (m *Member) runReplica(ctx context.Context) error {
 	tasks.Go(r.repeatHeartbeats)
 	defer func() {
 		r.endTerm(errDeposed)
-		r.publishView(view{Status: group.Status{Members: r.replica.GetStatus().Members}})
+		r.publishView(view{Status: group.Status{Members: r.replica.GetStatus().Members, IsStale: r.replica.GetStatus().IsStale}})
 	}()
 
 	ticker := time.NewTicker(group.TickInterval)
@@ -327,10 +327,12 @@ type consensus struct {
 	term uint64
 }
 
-func (c consensus) Propose(ctx context.Context, command, contentDescription []byte) error {
+func (c consensus) Propose(ctx context.Context, command, contentDescription []byte, isOrdered bool) error {
 	return c.callReplica(ctx, func(replica *group.Replica) error {
 		if replica.GetStatus().LeadingTerm != c.term {
 			return errDeposed
+		} else if isOrdered {
+			return replica.ProposeInOrder(command, contentDescription)
 		}
 		return replica.Propose(command, contentDescription)
 	})

@@ -34,8 +34,10 @@ type report struct {
 	// ContactAddress is where the base accepts contacts, while it runs on this member.
 	ContactAddress string `json:"contact_address,omitempty"`
 	// ListsPeer reports that the receiver is among the sender's members.
-	ListsPeer     bool   `json:"lists_peer"`
-	IsSource      bool   `json:"is_source"`
+	ListsPeer bool `json:"lists_peer"`
+	IsSource  bool `json:"is_source"`
+	// IsStale reports that the member has lost its log, and has not caught up since.
+	IsStale       bool   `json:"is_stale"`
 	IsCopying     bool   `json:"is_copying"`
 	CompleteIndex uint64 `json:"complete_index"`
 	FileCount     int64  `json:"file_count"`
@@ -49,7 +51,7 @@ func (m *Member) describeSelf(to group.MemberID) report {
 	progress := m.mirror.GetProgress()
 	r := report{
 		Version: m.options.Version, IsLeader: m.view.Leader == m.id, ListsPeer: m.view.hasMember(to),
-		IsSource: m.view.isSource && !progress.IsCopying && progress.Err == nil, IsCopying: progress.IsCopying,
+		IsSource: m.view.isSource && !progress.IsCopying && progress.Err == nil, IsCopying: progress.IsCopying, IsStale: m.view.IsStale,
 		CompleteIndex: progress.CompleteIndex, FileCount: progress.FileCount, PinnedBytes: progress.PinnedBytes, FreeBytes: m.freeBytes,
 	}
 	if m.view.term != nil && m.view.term.GetLifetime().Err() == nil {

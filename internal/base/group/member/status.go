@@ -2,7 +2,6 @@ package member
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"courier/internal/api"
@@ -25,8 +24,9 @@ func (m *Member) GetStatus() api.Group {
 			}
 		}
 		r := reports[index]
-		described.IsCaughtUp = described.IsCaughtUp && described.IsReachable && r.Error == "" && !r.IsCopying
+		described.IsCaughtUp = described.IsCaughtUp && described.IsReachable && r.Error == "" && r.IsSource && !r.IsStale
 		described.Version, described.IsCopying, described.PinnedBytes, described.Error = r.Version, r.IsCopying, r.PinnedBytes, r.Error
+		described.HasLostState = r.IsStale
 		newest.CompleteIndex, newest.FileCount = max(newest.CompleteIndex, r.CompleteIndex), max(newest.FileCount, r.FileCount)
 		if member.ID == m.view.Leader {
 			status.Leader = member.Name
@@ -34,7 +34,7 @@ func (m *Member) GetStatus() api.Group {
 		status.Members = append(status.Members, described)
 	}
 	for index, r := range reports {
-		status.Members[index].LagCommands, status.Members[index].LackingFiles = newest.CompleteIndex-r.CompleteIndex, newest.FileCount-r.FileCount
+		status.Members[index].LagCommands, status.Members[index].LackingFiles = int(newest.CompleteIndex-r.CompleteIndex), int(newest.FileCount-r.FileCount)
 	}
 	status.IsMember = m.view.hasMember(m.id)
 	for _, p := range m.peers {
@@ -49,13 +49,15 @@ func (m *Member) GetStatus() api.Group {
 func AddWarnings(status *api.Status) {
 	g := status.Group
 	var voterCount int
-	var unreachable []string
+	var unreachable, emptied []string
 	for _, member := range g.Members {
 		if member.IsVoter {
 			voterCount++
 		}
 		if !member.IsReachable {
 			unreachable = append(unreachable, member.Name)
+		} else if member.HasLostState {
+			emptied = append(emptied, member.Name)
 		}
 	}
 	switch {
@@ -66,7 +68,7 @@ func AddWarnings(status *api.Status) {
 		status.AddFault("group_no_quorum", "%s refuses contacts until the base group has reached it; check that the other members run and can dial its group_listen", g.Self)
 	case g.Leader == "":
 		status.AddFault("group_no_quorum", "the base group has no leader, so %s refuses contacts: %s; start the other members, or see \"A lost quorum\" in docs/group.md",
-			g.Self, describeQuorum(unreachable, voterCount))
+			g.Self, describeQuorum(unreachable, emptied, voterCount))
 	case voterCount == 2:
 		status.AddWarning("group_two_voters", "a base group with two voters stops if either fails; add a third with 'courier group add'")
 	}
@@ -82,9 +84,16 @@ func AddWarnings(status *api.Status) {
 	}
 }
 
-func describeQuorum(unreachable []string, voterCount int) string {
-	if len(unreachable) == 0 {
+func describeQuorum(unreachable, emptied []string, voterCount int) string {
+	var causes []string
+	if len(unreachable) > 0 {
+		causes = append(causes, "cannot reach "+strings.Join(unreachable, " or "))
+	}
+	if len(emptied) > 0 {
+		causes = append(causes, "has lost the state of "+strings.Join(emptied, " and "))
+	}
+	if len(causes) == 0 {
 		return "an election is under way"
 	}
-	return fmt.Sprintf("it needs %d of %d voters, and cannot reach %s", voterCount/2+1, voterCount, strings.Join(slices.Sorted(slices.Values(unreachable)), ", "))
+	return fmt.Sprintf("it needs %d of %d voters, and %s", voterCount/2+1, voterCount, strings.Join(causes, ", and "))
 }

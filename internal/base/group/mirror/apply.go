@@ -19,7 +19,10 @@ import (
 )
 
 // renamerCount goroutines rename the deliveries of a command. The kernel renames one at a time, but looks up their paths in parallel.
-const renamerCount = 4
+const (
+	renamerCount    = 4
+	filesPerRenamer = 64
+)
 
 // errLostFile reports that a member lacks a file which only this package should have changed.
 var errLostFile = errors.New("a replicated file is missing")
@@ -39,10 +42,11 @@ func (m *Mirror) applyOperations(index uint64, operations []*operation) (refusal
 	}
 	refusals = make([]error, len(operations))
 	var deliveries []int
+	var destinations []name
 	for position, o := range operations {
 		m.step.touched.add(m.layout, o)
 		if m.layout.isDelivery(o) {
-			deliveries = append(deliveries, position)
+			deliveries, destinations = append(deliveries, position), append(destinations, o.name)
 		} else if refusals[position] = m.applyOperation(index, o); refusals[position] != nil && !isRefusal(refusals[position]) {
 			return nil, 0, refusals[position]
 		}
@@ -52,14 +56,24 @@ func (m *Mirror) applyOperations(index uint64, operations []*operation) (refusal
 	}
 	m.step.addDirectories(m.layout.getContentDirectory())
 	// An absent staged file counts as delivered, which a missing disk must not suggest.
-	if _, err := m.fs.Stat(m.layout.getContentDirectory()); err != nil {
+	_, err = m.fs.Stat(m.layout.getContentDirectory())
+	if err := cmp.Or(err, m.syncAncestors(destinations...)); err != nil {
 		return nil, 0, err
 	}
-	err = cmp.Or(concurrency.RunEach(renamerCount, deliveries, func(position int) error {
-		if refusals[position] = m.applyDelivery(index, operations[position]); isRefusal(refusals[position]) {
-			return nil
-		}
-		return refusals[position]
+	err = cmp.Or(concurrency.RunEach(renamerCount, slices.Collect(slices.Chunk(deliveries, filesPerRenamer)), func(run []int) (err error) {
+		area := m.layout.findArea(operations[run[0]].name)
+		vfs.ShareParents(m.fs.Confine(area.Path), func(shared vfs.Tree) {
+			for _, position := range run {
+				o, tree := operations[position], shared
+				if m.layout.findArea(o.name) != area {
+					tree = m.getTree(o.name)
+				}
+				if refusals[position] = m.applyDelivery(index, o, tree); !isRefusal(refusals[position]) {
+					err = cmp.Or(err, refusals[position])
+				}
+			}
+		})
+		return err
 	})...)
 	return refusals, int64(len(deliveries)), err
 }
@@ -84,7 +98,7 @@ func (m *Mirror) applyOperation(index uint64, o *operation) error {
 		m.prepareChange(index, o.name, offsetReplaced)
 		return m.putStateFile(o)
 	case kindDiscard:
-		if info, err := m.fs.Lstat(path); err == nil && (info.Size() != o.sizeBytes || !info.ModTime().Equal(o.modTime)) {
+		if info, err := m.fs.Lstat(path); err == nil && (!info.Mode().IsRegular() || info.Size() != o.sizeBytes) {
 			return nil
 		}
 		fallthrough
@@ -158,7 +172,7 @@ func (m *Mirror) putStateFile(o *operation) error {
 		defer file.Close()
 		source = io.NewSectionReader(file, 0, o.sizeBytes)
 	}
-	if err := m.createDirectories(m.step, o.name.getParent(), 0o700); err != nil {
+	if err := cmp.Or(m.createDirectories(m.step, o.name.getParent(), 0o700), m.syncAncestors(o.name)); err != nil {
 		return err
 	}
 	path := m.layout.locate(o.name)
@@ -216,7 +230,13 @@ func (m *Mirror) removeName(n name) error {
 			return &fs.PathError{Op: "remove", Path: m.layout.locate(n), Err: syscall.ENOTDIR}
 		}
 	}
-	return m.fs.Remove(m.layout.locate(n))
+	path := m.layout.locate(n)
+	if info, err := m.fs.Lstat(path); err == nil && info.IsDir() { // A power loss must not return a file to a removed directory.
+		if err := m.fs.SyncDirectory(path); err != nil {
+			return err
+		}
+	}
+	return m.fs.Remove(path)
 }
 
 // copyName applies a rename or a link. If its source is absent, it has been applied or another program has taken the file.
@@ -258,14 +278,16 @@ func (m *Mirror) linkFile(s *step, sourcePath string, n name, mode fs.FileMode) 
 
 // applyDelivery renames the staged file of o. If that is absent, the rename has happened before a crash, and another
 // program may since have taken the file.
-func (m *Mirror) applyDelivery(index uint64, o *operation) error {
+func (m *Mirror) applyDelivery(index uint64, o *operation, tree vfs.Tree) error {
 	stagedPath, path := m.layout.locateContent(o.content, stagedSuffix), m.layout.locate(o.name)
 	if o.mayReplace {
 		m.prepareChange(index, o.name, offsetReplaced)
 	} else {
 		m.prepareChange(index, o.name, offsetCreated)
 	}
-	if renameInTree(m.getTree(o.name), stagedPath, path, o.mayReplace) == nil {
+	m.placeMutex.RLock() // Another delivery may have made the directory, and not synced it yet.
+	err := renameInTree(tree, stagedPath, path, o.mayReplace)
+	if m.placeMutex.RUnlock(); err == nil {
 		return nil
 	}
 	if _, err := m.fs.Lstat(stagedPath); err != nil {
@@ -277,7 +299,7 @@ func (m *Mirror) applyDelivery(index uint64, o *operation) error {
 			return err
 		}
 	}
-	err := m.placeFile(m.step, stagedPath, o.name, o.mode, o.mayReplace)
+	err = m.placeFile(m.step, stagedPath, o.name, o.mode, o.mayReplace)
 	if !isRefusal(err) {
 		return err
 	}
@@ -311,6 +333,9 @@ func (m *Mirror) placeFile(s *step, sourcePath string, n name, mode fs.FileMode,
 	defer m.placeMutex.Unlock()
 	const maxAttemptCount = 8 // Other programs may change the tree at any time.
 	for attemptCount := 1; ; attemptCount++ {
+		if err := m.syncAncestors(n); err != nil {
+			return err
+		}
 		err := renameInTree(m.getTree(n), sourcePath, path, mayReplace)
 		if !isRefusal(err) || attemptCount == maxAttemptCount {
 			return err
@@ -318,7 +343,9 @@ func (m *Mirror) placeFile(s *step, sourcePath string, n name, mode fs.FileMode,
 		if isAbsent(err) {
 			err = m.createDirectories(s, n.getParent(), mode.Perm()|mode&0o444>>2|0o700)
 		} else if errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) || errors.Is(err, syscall.ENOTEMPTY) {
-			if err = nil; m.fs.Confine(filepath.Dir(path)).Remove(path) != nil { // It removes only an empty directory.
+			if occupant, statErr := m.fs.Lstat(path); statErr == nil && occupant.IsDir() && m.getTree(n).Remove(path) == nil { // It was empty.
+				err = nil
+			} else {
 				_, err = m.setAside(s, path, n)
 			}
 		}
@@ -352,6 +379,7 @@ func (m *Mirror) createDirectories(s *step, n name, mode fs.FileMode) error {
 		return err
 	}
 	s.addDirectories(filepath.Dir(path))
+	m.directories.forget(n)
 	if err := m.getTree(n).Mkdir(path, mode); errors.Is(err, fs.ErrExist) { // The leader, or another program, has made it meanwhile.
 		return nil
 	} else if err != nil {

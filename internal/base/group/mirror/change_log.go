@@ -16,6 +16,7 @@ var changeLogFormat = recordlog.Format{Name: "group changes", Version: 1}
 const (
 	recordChanges byte = iota + 1
 	recordCheckpoint
+	recordImported
 )
 
 const (
@@ -44,17 +45,19 @@ type checkpoint struct {
 	// floorIndex is the last command whose changes the change log may lack.
 	floorIndex uint64
 	need       copyNeed
+	// attemptedIndex is that of the newest export of which an unfinished copy may have taken something.
+	attemptedIndex uint64
 	// isImported reports that index is that of a copy of the directories, which the member's log may not have reached.
 	isImported bool
 }
 
 func appendCheckpoint(b []byte, c checkpoint) []byte {
 	b = wire.AppendSize(appendSerial(wire.AppendUvarint(b, c.index), c.last), c.fileCount)
-	return wire.AppendBool(append(wire.AppendUvarint(b, c.floorIndex), byte(c.need)), c.isImported)
+	return wire.AppendBool(wire.AppendUvarint(append(wire.AppendUvarint(b, c.floorIndex), byte(c.need)), c.attemptedIndex), c.isImported)
 }
 
 func readCheckpoint(d *wire.Decoder) checkpoint {
-	return checkpoint{d.ReadUvarint(), readSerial(d), d.ReadSize(), d.ReadUvarint(), copyNeed(d.ReadBounded(uint64(needsEverything))), d.ReadBool()}
+	return checkpoint{d.ReadUvarint(), readSerial(d), d.ReadSize(), d.ReadUvarint(), copyNeed(d.ReadBounded(uint64(needsEverything))), d.ReadUvarint(), d.ReadBool()}
 }
 
 // The offsets of the changes that are no writes.
@@ -129,6 +132,27 @@ func (l *changeLog) saveStep(changes []change, c checkpoint) error {
 		return err
 	}
 	return l.records.Sync()
+}
+
+// saveImported durably records that a copy of the directories has placed the files with these keys.
+func (l *changeLog) saveImported(keys []uint64) error {
+	if _, err := l.records.Append(wire.AppendList([]byte{recordImported}, keys, wire.AppendUint64)); err != nil {
+		return err
+	}
+	return l.records.Sync()
+}
+
+// readImported returns the keys of saveImported since the last complete copy.
+func (l *changeLog) readImported() (map[uint64]bool, error) {
+	isImported := map[uint64]bool{}
+	return isImported, l.records.Scan(func(_ int64, record []byte) error {
+		if d := wire.NewDecoder(record); d.ReadUint8() == recordImported {
+			for _, key := range wire.ReadList(d, (*wire.Decoder).ReadUint64) {
+				isImported[key] = true
+			}
+		}
+		return nil
+	})
 }
 
 // scanChanges visits, in order, the records that have a change after afterIndex.

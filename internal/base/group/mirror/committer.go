@@ -1,53 +1,55 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"courier/internal/format/wire"
+	"courier/internal/storage/concurrency"
 )
 
 const (
-	// maxInlineBytes limits a command that has its operations in the log, and maxSegmentBytes any other.
-	maxInlineBytes  = 64 << 10
-	maxSegmentBytes = 32 << 20
+	// maxInlineBytes limits a command that has its operations in the log. Submissions share a command up to maxSharedBytes.
+	maxInlineBytes = 64 << 10
+	maxSharedBytes = 256 << 10
 	// operationOverheadBytes exceeds the encoding of an operation without its names and its data.
-	operationOverheadBytes = 96
-	// A delivery waits up to maxGatherTime for the rest of its batch, unless that makes no progress in a few intervals.
-	gatherInterval     = 500 * time.Microsecond
-	maxIdleGatherCount = 6
-	maxGatherTime      = 200 * time.Millisecond
+	operationOverheadBytes = 128
+	// maxCommandCount commands are between their proposal and their application.
+	maxCommandCount = 4
 )
 
 // A submission is operations that are committed together.
 type submission struct {
 	operations []*operation
 	intent     []byte
-	// done, unless nil, is closed once err has the first refusal or the end of the term.
-	done chan struct{}
-	err  error
+	// done, unless nil, is closed once the operations are applied and have their refusals, or else once err has the end of the term.
+	done     chan struct{}
+	refusals []error
+	err      error
 }
 
-func (s *submission) countBytes() (sizeBytes int) {
-	for _, o := range s.operations {
+func countBytes(operations []*operation) (sizeBytes int) {
+	for _, o := range operations {
 		sizeBytes += operationOverheadBytes + len(o.name) + len(o.other) + len(o.data)
 	}
-	return sizeBytes + len(s.intent)
+	return sizeBytes
 }
 
-// committer turns the submissions of a term into commands, in their order and one command at a time.
+// committer turns the submissions of a term into commands, in their order.
 type committer struct {
+	slots concurrency.Semaphore
+	// lastFinished is closed once the latest command has its results. Only the running goroutine accesses it.
+	lastFinished chan struct{}
+
 	mutex sync.Mutex
 	queue []*submission
 	// isRunning is set while a goroutine takes from queue, or is about to.
 	isRunning bool
 	// intentBytes is the length of the intents that are still needed.
 	intentBytes int64
-	// expectedCount counts the deliveries that are being prepared.
-	expectedCount int
 }
 
 // enqueue does not wait for s.
@@ -66,45 +68,46 @@ func (f *FS) submit(operations ...*operation) error {
 	s := &submission{operations: operations, done: make(chan struct{})}
 	f.enqueue(s)
 	<-s.done
-	return s.err
+	return cmp.Or(s.err, errors.Join(s.refusals...))
 }
 
 func (f *FS) runCommitter() {
-	for {
-		f.gatherDeliveries()
+	for c := &f.committer; ; {
+		c.slots.Acquire()
 		batch, intentOffset := f.takeBatch()
 		if len(batch) == 0 {
+			c.slots.Release()
 			return
 		}
-		refusals, err := f.commitBatch(batch, intentOffset)
-		for _, s := range batch {
-			if s.err = err; err == nil {
-				s.err, refusals = errors.Join(refusals[:len(s.operations)]...), refusals[len(s.operations):]
+		waitForCommand, previous, finished := f.proposeBatch(batch, intentOffset), c.lastFinished, make(chan struct{})
+		c.lastFinished = finished
+		f.commits.Go(func() {
+			defer c.slots.Release()
+			defer close(finished)
+			refusals, err := waitForCommand()
+			if previous != nil {
+				<-previous
 			}
-			if s.done != nil {
-				close(s.done)
-			} else {
-				f.unawaitedCount.Add(-1)
-			}
-		}
+			f.finishBatch(batch, refusals, err)
+		})
 	}
 }
 
-// gatherDeliveries lets the concurrent renames of a batch share one command.
-func (f *FS) gatherDeliveries() {
-	c, idleCount, queuedCount := &f.committer, 0, 0
-	for end := time.Now().Add(maxGatherTime); idleCount < maxIdleGatherCount && time.Now().Before(end); time.Sleep(gatherInterval) {
-		f.mutex.Lock()
-		describedCount := len(f.descriptions)
-		f.mutex.Unlock()
-		c.mutex.Lock()
-		isComplete := len(c.queue) == 0 || c.queue[0].intent == nil || c.expectedCount+describedCount == 0
-		if idleCount++; c.expectedCount > 0 || len(c.queue) > queuedCount {
-			idleCount, queuedCount = 0, len(c.queue)
+// finishBatch ends the term after any error, because the callers cannot know what has happened.
+func (f *FS) finishBatch(batch []*submission, refusals []error, err error) {
+	if err != nil {
+		f.endTerm(err)
+	}
+	for _, s := range batch {
+		if count := len(s.operations); err != nil || count == 0 {
+			s.err = f.checkTerm()
+		} else {
+			s.refusals, refusals = refusals[:count], refusals[count:]
 		}
-		c.mutex.Unlock()
-		if isComplete {
-			return
+		if s.done != nil {
+			close(s.done)
+		} else {
+			f.countUnawaited(s.operations[0], -1)
 		}
 	}
 }
@@ -116,8 +119,8 @@ func (f *FS) takeBatch() (batch []*submission, intentOffset int64) {
 	defer c.mutex.Unlock()
 	intentOffset = c.intentBytes
 	for _, s := range c.queue {
-		sizeBytes += s.countBytes()
-		if len(batch) > 0 && (sizeBytes > maxSegmentBytes ||
+		sizeBytes += countBytes(s.operations)
+		if len(batch) > 0 && (sizeBytes > maxSharedBytes ||
 			slices.ContainsFunc(s.operations, func(o *operation) bool { return touched.conflictsWith(f.layout, o) })) {
 			break
 		}
@@ -126,27 +129,28 @@ func (f *FS) takeBatch() (batch []*submission, intentOffset int64) {
 		}
 		batch, c.intentBytes = append(batch, s), c.intentBytes+int64(len(s.intent))
 	}
-	c.queue, c.isRunning = slices.Clone(c.queue[len(batch):]), len(batch) > 0
+	c.queue, c.isRunning = slices.Delete(c.queue, 0, len(batch)), len(batch) > 0
 	return batch, intentOffset
 }
 
-// commitBatch ends the term after any error, because the callers cannot know what has happened.
-func (f *FS) commitBatch(batch []*submission, intentOffset int64) (refusals []error, err error) {
+// proposeBatch returns the function that waits for the result.
+func (f *FS) proposeBatch(batch []*submission, intentOffset int64) func() ([]error, error) {
 	var operations []*operation
 	var intents []byte
 	for _, s := range batch {
 		operations, intents = append(operations, s.operations...), append(intents, s.intent...)
 	}
 	if len(operations) == 0 {
-		return nil, f.checkTerm()
+		return func() ([]error, error) { return nil, nil }
 	}
 	if intentName := f.layout.findName(f.layout.IntentPath); len(intents) > 0 && intentOffset == 0 {
 		operations = append(operations, &operation{kind: kindPut, name: intentName, mode: 0o600, sizeBytes: int64(len(intents)), data: intents})
 	} else if len(intents) > 0 {
 		operations = append(operations, &operation{kind: kindWrite, name: intentName, offset: intentOffset, data: intents})
 	}
-	c := command{kind: commandInline, id: f.allocateSerial(), body: wire.AppendList(nil, operations, appendOperation)}
-	if err = f.checkTerm(); err == nil && (len(c.body) > maxInlineBytes || slices.ContainsFunc(operations, func(o *operation) bool { return o.content != serial{} })) {
+	c := command{kind: commandInline, id: f.allocateSerial(), body: wire.AppendList(make([]byte, 0, countBytes(operations)), operations, appendOperation)}
+	err := f.checkTerm()
+	if err == nil && (len(c.body) > maxInlineBytes || slices.ContainsFunc(operations, func(o *operation) bool { return o.content != serial{} })) {
 		if err = f.mirror.saveSegment(c.id, c.body, operations); err == nil {
 			c = describeSegment(c.id, c.body)
 		}
@@ -154,43 +158,46 @@ func (f *FS) commitBatch(batch []*submission, intentOffset int64) (refusals []er
 	if err != nil {
 		f.mirror.removeStaged(f.layout.listStaged(operations))
 	} else if err = f.mirror.syncSegment(c.id); err == nil {
-		refusals, err = f.commitCommand(c)
+		return f.proposeCommand(c, operations)
 	}
-	if err != nil {
-		f.endTerm(err)
-		return nil, f.checkTerm()
-	}
-	return refusals, nil
+	f.endTerm(err) // No later command may be committed without this one.
+	return func() ([]error, error) { return nil, err }
 }
 
 // A waiter is the leader that has proposed a command.
 type waiter struct {
-	refusals chan<- []error
-	endTerm  context.CancelCauseFunc
+	operations []*operation
+	refusals   chan<- []error
+	endTerm    context.CancelCauseFunc
 }
 
-// commitCommand returns once this member has applied c, or the term has ended.
-func (f *FS) commitCommand(c command) ([]error, error) {
+// proposeCommand returns the function that waits until this member has applied c, or the term has ended.
+func (f *FS) proposeCommand(c command, operations []*operation) func() ([]error, error) {
 	m, applied := f.mirror, make(chan []error, 1)
 	m.mutex.Lock()
-	m.waiters[c.id] = waiter{applied, f.endTerm}
+	m.waiters[c.id] = waiter{operations, applied, f.endTerm}
 	m.mutex.Unlock()
-	defer func() {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		delete(m.waiters, c.id)
-	}()
 	var description []byte
 	if c.hasContent() {
 		description = c.encode()
 	}
-	if err := f.group.Propose(f.lifetime, c.encode(), description); err != nil {
-		return nil, err
+	if err := f.group.Propose(f.lifetime, c.encode(), description, c.kind != commandBarrier); err != nil {
+		f.endTerm(err)
 	}
-	select {
-	case refusals := <-applied:
-		return refusals, nil
-	case <-f.lifetime.Done():
-		return nil, context.Cause(f.lifetime)
+	return func() ([]error, error) {
+		select {
+		case refusals := <-applied:
+			return refusals, nil
+		case <-f.lifetime.Done():
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			delete(m.waiters, c.id)
+			return nil, f.checkTerm()
+		}
 	}
+}
+
+func (f *FS) commitBarrier(c command) error {
+	_, err := f.proposeCommand(c, nil)()
+	return cmp.Or(err, f.checkTerm())
 }

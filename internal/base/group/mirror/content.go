@@ -23,8 +23,10 @@ import (
 // A member has the content of a command once its segment has its final name. The staged files and the blobs of the
 // segment are durable by then, so a staged file that is absent later has been delivered.
 
-// blobFetchCount blobs of one segment are fetched at once.
-const blobFetchCount = 8
+// stagerCount goroutines stage the files of a segment. Each has up to filesPerStager open, which share their fsyncs.
+const stagerCount = 4
+
+var filesPerStager = min(vfs.GetDescriptorShare(128), 256)
 
 var (
 	// errReleased reports content that the other members no longer keep.
@@ -49,7 +51,7 @@ func (m *Mirror) FetchContent(ctx context.Context, description []byte) error {
 	if err != nil {
 		return err
 	} else if c.kind == commandBarrier {
-		return m.fetchBlob(ctx, blob{c.id, c.sizeBytes, c.body}, 0o600, time.Time{})
+		return m.fetchAhead(ctx, blob{c.id, c.sizeBytes, c.body})
 	}
 	return m.stageSegment(ctx, c, 0)
 }
@@ -150,7 +152,7 @@ func (m *Mirror) stageSegment(ctx context.Context, c command, index uint64) erro
 
 func (m *Mirror) fetchSegment(ctx context.Context, c command) error {
 	encoded := make([]byte, c.sizeBytes)
-	if err := m.fetchFile(ctx, c.id, segmentSuffix, func(source io.Reader) error {
+	if err := m.fetchFiles(ctx, []serial{c.id}, segmentSuffix, func(_ int, source io.Reader) error {
 		if _, err := io.ReadFull(source, encoded); err != nil || c.describesSegment(encoded) {
 			return err
 		}
@@ -162,18 +164,26 @@ func (m *Mirror) fetchSegment(ctx context.Context, c command) error {
 	if err != nil {
 		return err
 	}
-	var withBlob, packed []*operation
+	defer m.holdBlobs(operations...)()
+	var tasks []func() error
+	var blobs, packed []*operation
 	for _, o := range operations {
-		if o.hasBlob() {
-			withBlob = append(withBlob, o)
-		} else if m.layout.isDelivery(o) {
+		switch {
+		case o.isCopiedAhead:
+			tasks = append(tasks, func() error { return m.stageCopiedBlob(ctx, o) })
+		case o.hasBlob():
+			blobs = append(blobs, o)
+		case m.layout.isDelivery(o):
 			packed = append(packed, o)
 		}
 	}
-	defer m.holdBlobs(withBlob...)()
-	err = runConcurrently(func() error {
-		return cmp.Or(concurrency.RunEach(blobFetchCount, withBlob, func(o *operation) error { return m.stageBlob(ctx, o) })...)
-	}, func() error { return m.stagePacked(packed) })
+	for run := range slices.Chunk(blobs, min(max(len(blobs)/stagerCount, 1), filesPerStager)) {
+		tasks = append(tasks, func() error { return m.stageBlobs(ctx, run) })
+	}
+	for run := range slices.Chunk(packed, filesPerStager) {
+		tasks = append(tasks, func() error { return m.stagePacked(run) })
+	}
+	err = cmp.Or(concurrency.RunEach(stagerCount, tasks, func(task func() error) error { return task() })...)
 	if err == nil {
 		err = m.saveSegment(c.id, encoded, operations)
 	}
@@ -183,28 +193,25 @@ func (m *Mirror) fetchSegment(ctx context.Context, c command) error {
 	return err
 }
 
-// stagePacked writes some files before it syncs any, so that they share the commits of the file system's journal.
-func (m *Mirror) stagePacked(operations []*operation) error {
-	for chunk := range slices.Chunk(operations, 4*vfs.MaxConcurrentSyncs) {
-		files := make([]vfs.File, len(chunk))
-		err := cmp.Or(concurrency.RunEach(renamerCount, listIndexes(chunk), func(position int) (err error) {
-			o := chunk[position]
-			files[position], err = m.writeFile(m.layout.locateContent(o.content, stagedSuffix), bytes.NewReader(o.data), int64(len(o.data)), o.mode, o.modTime)
-			return err
-		})...)
-		if err := cmp.Or(syncAndClose(files), err); err != nil {
-			return err
-		}
+// stagePacked writes all files before it syncs any, so that they share the commits of the file system's journal.
+func (m *Mirror) stagePacked(operations []*operation) (err error) {
+	files := make([]vfs.File, len(operations))
+	for index := 0; index < len(operations) && err == nil; index++ {
+		o := operations[index]
+		files[index], err = m.writeFile(m.layout.locateContent(o.content, stagedSuffix), bytes.NewReader(o.data), int64(len(o.data)), o.mode, o.modTime)
 	}
-	return nil
+	return cmp.Or(syncAndClose(files), err)
 }
 
-func listIndexes[T any](items []T) []int {
-	indexes := make([]int, len(items))
-	for index := range indexes {
-		indexes[index] = index
+// stageBlobs keeps the blobs that it has got, also after an error.
+func (m *Mirror) stageBlobs(ctx context.Context, operations []*operation) error {
+	err := m.fetchBlobs(ctx, operations)
+	for _, o := range operations {
+		if err == nil && m.layout.isDelivery(o) {
+			err = m.linkOrCopy(m.layout.locateContent(o.content, blobSuffix), m.layout.locateContent(o.content, stagedSuffix))
+		}
 	}
-	return indexes
+	return err
 }
 
 // syncAndClose skips nil.
@@ -216,29 +223,30 @@ func syncAndClose(files []vfs.File) error {
 	return cmp.Or(concurrency.RunEach(vfs.MaxConcurrentSyncs, files, func(file vfs.File) error { return errors.Join(file.Sync(), file.Close()) })...)
 }
 
-func (m *Mirror) stageBlob(ctx context.Context, o *operation) error {
-	path, stagedPath := m.layout.locateContent(o.content, blobSuffix), m.layout.locateContent(o.content, stagedSuffix)
-	if err := m.fetchBlob(ctx, o.getBlob(), o.mode, o.modTime); err != nil || !m.layout.isDelivery(o) {
+func (m *Mirror) stageCopiedBlob(ctx context.Context, o *operation) error {
+	if err := m.fetchAhead(ctx, o.getBlob()); err != nil {
 		return err
 	}
-	if info, err := m.fs.Lstat(path); err != nil || info.Mode() != o.mode || !info.ModTime().Equal(o.modTime) { // It was copied ahead.
-		file, err := m.fs.OpenFile(path, os.O_RDONLY, 0)
-		if err != nil {
-			return err
-		}
-		if err := cmp.Or(m.setAttributes(path, o.mode, o.modTime), file.Sync(), file.Close()); err != nil {
-			return err
-		}
+	path := m.layout.locateContent(o.content, blobSuffix)
+	file, err := m.fs.OpenFile(path, os.O_RDONLY, 0)
+	if err != nil {
+		return err
 	}
-	return cmp.Or(vfs.RemoveIfExists(m.fs, stagedPath), m.linkOrCopy(path, stagedPath))
+	if err := cmp.Or(m.setAttributes(path, o.mode, o.modTime), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return m.stageBlobs(ctx, []*operation{o})
 }
 
 // linkOrCopy gives the file at sourcePath a second name, or a synced copy on a file system without hard links.
 func (m *Mirror) linkOrCopy(sourcePath, path string) error {
-	if m.fs.Link(sourcePath, path) == nil {
-		return nil
+	err := m.fs.Link(sourcePath, path)
+	if errors.Is(err, os.ErrExist) && m.fs.Remove(path) == nil {
+		err = m.fs.Link(sourcePath, path)
 	}
-	_, err := m.copyFile(sourcePath, path)
+	if err != nil {
+		_, err = m.copyFile(sourcePath, path)
+	}
 	return err
 }
 
@@ -261,57 +269,84 @@ func (m *Mirror) copyFile(sourcePath, path string) ([]byte, error) {
 	return digest.Sum(nil), errors.Join(file.Sync(), file.Close())
 }
 
-// fetchBlob does nothing if the member has b.
-func (m *Mirror) fetchBlob(ctx context.Context, b blob, mode os.FileMode, modTime time.Time) error {
+// fetchAhead shares the fetch of b with any concurrent call.
+func (m *Mirror) fetchAhead(ctx context.Context, b blob) error {
 	_, err, _ := m.fetches.Do(b.id.String(), func() (any, error) {
-		if m.renewBlob(b.id) {
-			return nil, nil
-		}
-		path := m.layout.locateContent(b.id, blobSuffix)
-		err := m.fetchFile(ctx, b.id, blobSuffix, func(source io.Reader) error {
-			digest := sha256.New()
-			file, err := m.writeFile(path, io.TeeReader(source, digest), b.sizeBytes, mode, modTime)
-			if err != nil {
-				return err
-			}
-			if err = errors.Join(file.Sync(), file.Close()); err == nil && !bytes.Equal(digest.Sum(nil), b.digest) {
-				err = ErrDamagedContent
-			}
-			if err != nil {
-				return errors.Join(err, m.fs.Remove(path))
-			}
-			return nil
-		})
-		if err == nil {
-			m.addBlob(b.id)
-		}
-		return nil, err
+		return nil, m.fetchBlobs(ctx, []*operation{{content: b.id, sizeBytes: b.sizeBytes, digest: b.digest, mode: 0o600}})
 	})
 	return err
 }
 
-// fetchFile tries the peers, the leader first, until receive succeeds for a file of their content directories or this member's disk fails.
-func (m *Mirror) fetchFile(ctx context.Context, id serial, suffix string, receive func(io.Reader) error) error {
+// fetchBlobs fetches those of operations that the member lacks, with one request to each peer.
+func (m *Mirror) fetchBlobs(ctx context.Context, operations []*operation) error {
+	operations = slices.DeleteFunc(slices.Clone(operations), func(o *operation) bool { return m.renewBlob(o.content) })
+	ids, files := make([]serial, len(operations)), make([]vfs.File, len(operations))
+	for index, o := range operations {
+		ids[index] = o.content
+	}
+	err := m.fetchFiles(ctx, ids, blobSuffix, func(index int, source io.Reader) error {
+		o, digest := operations[index], sha256.New()
+		path := m.layout.locateContent(o.content, blobSuffix)
+		file, err := m.writeFile(path, io.TeeReader(source, digest), o.sizeBytes, o.mode, o.modTime)
+		if err == nil && !bytes.Equal(digest.Sum(nil), o.digest) {
+			return errors.Join(ErrDamagedContent, file.Close(), m.fs.Remove(path))
+		}
+		files[index] = file
+		return err
+	})
+	syncErr := syncAndClose(files)
+	for index, file := range files {
+		if file != nil && syncErr == nil {
+			m.addBlob(ids[index])
+		} else if file != nil {
+			_ = m.fs.Remove(m.layout.locateContent(ids[index], blobSuffix)) // The next start removes what is left.
+		}
+	}
+	return cmp.Or(syncErr, err)
+}
+
+// fetchFiles asks the peers, the leader first, for files of their content directories, until receive has succeeded for each
+// or this member's disk has failed.
+func (m *Mirror) fetchFiles(ctx context.Context, ids []serial, suffix string, receive func(index int, source io.Reader) error) error {
 	peers := m.options.Peers.ListPeers()
 	slices.SortStableFunc(peers, func(a, b Peer) int { return compareBools(b.IsLeader, a.IsLeader) })
-	missing := missingContent{cause: errors.New("no other member is reachable")}
+	missing, isReceived := missingContent{cause: errors.New("no other member has sent it")}, make([]bool, len(ids))
 	for _, peer := range peers {
-		err := m.useResponse(ctx, peer.ID, append(appendSerial([]byte{requestContent}, id), suffix...), func(r *response) error {
-			if r.readSize() < 0 {
-				return cmp.Or(r.err, errReleased)
+		var lacking []int
+		for index := range ids {
+			if !isReceived[index] {
+				lacking = append(lacking, index)
 			}
-			return receive(r)
+		}
+		if len(lacking) == 0 {
+			break
+		}
+		request := wire.AppendList(wire.AppendBytes([]byte{requestContent}, suffix), lacking, func(b []byte, index int) []byte { return appendSerial(b, ids[index]) })
+		err := m.useResponse(ctx, peer.ID, request, func(r *response) error {
+			for _, index := range lacking {
+				if sizeBytes := r.readSize(); sizeBytes >= 0 {
+					source := &io.LimitedReader{R: r, N: sizeBytes}
+					err := receive(index, source)
+					if isReceived[index] = err == nil; errors.Is(err, ErrDamagedContent) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+						missing.cause = fmt.Errorf("%s%s of member %d: %w", ids[index], suffix, peer.ID, ErrDamagedContent)
+					} else if err != nil {
+						return err
+					}
+					_, _ = io.Copy(io.Discard, source) // r has any error.
+				}
+			}
+			return nil
 		})
-		if errors.Is(err, errReleased) || errors.Is(err, ErrDamagedContent) {
+		if err == nil {
 			missing.completeIndex = max(missing.completeIndex, peer.CompleteIndex)
 		} else if !errors.Is(err, errNoSource) {
 			return err
 		}
-		if !errors.Is(missing.cause, ErrDamagedContent) && !errors.Is(err, errReleased) {
-			missing.cause = fmt.Errorf("%s%s of member %d: %w", id, suffix, peer.ID, err)
-		}
 	}
-	return missing
+	if slices.Contains(isReceived, false) {
+		return missing
+	}
+	return nil
 }
 
 func compareBools(a, b bool) int {
@@ -354,15 +389,26 @@ func (m *Mirror) syncSegment(id serial) error {
 	return err
 }
 
-// serveContent writes the size of a file of the content directory and its bytes, or -1.
 func (m *Mirror) serveContent(d *wire.Decoder, w *responseWriter) error {
-	id, suffix := readSerial(d), string(d.ReadRest())
+	suffix := d.ReadString()
+	for _, id := range wire.ReadList(d, readSerial) {
+		if err := m.writeContent(w, id, suffix); err != nil {
+			return err
+		}
+	}
+	return d.Finish()
+}
+
+// writeContent writes the size of a file of the content directory and its bytes, or -1.
+func (m *Mirror) writeContent(w *responseWriter, id serial, suffix string) error {
 	m.mutex.Lock()
-	_, hasBlob := m.contents.blobs[id]
+	openBlob, hasBlob := m.contents.blobs[id]
 	isComplete := suffix == segmentSuffix && m.contents.segments[id] != nil || suffix == blobSuffix && hasBlob
 	m.mutex.Unlock()
 	if !isComplete {
 		return w.writeSize(-1)
+	} else if openBlob != nil {
+		return w.writeFile(openBlob, 0)
 	}
 	file, err := m.fs.OpenFile(m.layout.locateContent(id, suffix), os.O_RDONLY, 0)
 	if err != nil {

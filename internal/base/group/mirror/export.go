@@ -29,8 +29,9 @@ const maxExportDelay = 2 * time.Second
 type export struct {
 	*Mirror
 	id uint64
-	// changes has the lowest offset of each changed name, or offsetCreated if that was its first change. It is nil if everything is exported.
-	changes map[name]int64
+	// changes has the last command and the lowest offset of each changed name, or offsetCreated if that was its first change. It is
+	// nil if everything is exported.
+	changes map[name]change
 	abort   context.CancelFunc
 
 	preservedMutex sync.RWMutex // held for reading while a name is looked up
@@ -62,18 +63,20 @@ type entry struct {
 	modTime           time.Time
 	// linked, unless empty, is a name outside the content areas that refers to the same file.
 	linked name
+	// index is the last command that has changed the name, or 0 if that is unknown.
+	index uint64
 }
 
 func (e *entry) encode() []byte {
 	b := wire.AppendSize(wire.AppendVarint(wire.AppendBytes([]byte{byte(e.kind)}, e.name), e.offset), e.sizeBytes)
-	return wire.AppendBytes(wire.AppendTime(wire.AppendUvarint(b, e.mode), e.modTime), e.linked)
+	return wire.AppendUvarint(wire.AppendBytes(wire.AppendTime(wire.AppendUvarint(b, e.mode), e.modTime), e.linked), e.index)
 }
 
 func (l *Layout) decodeEntry(record []byte) (*entry, error) {
 	d := wire.NewDecoder(record)
 	e := &entry{
 		entryKind(d.ReadBounded(uint64(entryFile))), l.readName(d), d.ReadVarint(), d.ReadSize(), fs.FileMode(d.ReadBounded(uint64(fs.ModePerm))), d.ReadTime(),
-		name(d.ReadString()),
+		name(d.ReadString()), d.ReadUvarint(),
 	}
 	if e.linked != "" && l.findArea(e.linked) == nil {
 		d.Failf("%q is in no replicated directory", e.linked)
@@ -159,13 +162,14 @@ func (m *Mirror) abortExports() {
 
 // readChanges leaves e.changes nil if the change log has dropped some of them meanwhile.
 func (e *export) readChanges(afterIndex, lastIndex uint64) error {
-	offsets := map[name]int64{}
+	merged := map[name]change{}
 	err := e.Mirror.changes.scanChanges(afterIndex, func(_ []byte, changes []change) error {
 		for _, c := range changes {
-			if offset, isKnown := offsets[c.name]; c.index > afterIndex && c.index <= lastIndex && !isKnown {
-				offsets[c.name] = c.offset
-			} else if c.index > afterIndex && c.index <= lastIndex {
-				offsets[c.name] = min(offset, max(c.offset, offsetReplaced))
+			if earlier, isKnown := merged[c.name]; isKnown {
+				c.offset = min(earlier.offset, max(c.offset, offsetReplaced))
+			}
+			if c.index > afterIndex && c.index <= lastIndex {
+				merged[c.name] = c
 			}
 		}
 		return nil
@@ -173,7 +177,7 @@ func (e *export) readChanges(afterIndex, lastIndex uint64) error {
 	e.applyMutex.Lock()
 	defer e.applyMutex.Unlock()
 	if e.getCheckpoint().floorIndex <= afterIndex {
-		e.changes = offsets
+		e.changes = merged
 	}
 	return err
 }
@@ -277,8 +281,8 @@ func (e *export) listEntries(ctx context.Context, visit func(*entry) error) erro
 	targetsByInode := map[uint64]linkTarget{}
 	describe := func(n name, info fs.FileInfo) *entry {
 		next := &entry{kind: entryFile, name: n, offset: offsetCreated, sizeBytes: info.Size(), mode: info.Mode().Perm(), modTime: info.ModTime()}
-		if offset, isChanged := e.changes[n]; isChanged {
-			next.offset = offset
+		if c, isChanged := e.changes[n]; isChanged {
+			next.offset, next.index = c.offset, c.index
 		}
 		if target := targetsByInode[vfs.GetStamp(info).Inode]; info.IsDir() {
 			next.kind = entryDirectory

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/base/group"
@@ -25,6 +26,8 @@ const (
 	maxImportBatchBytes = 32 << 20
 )
 
+var errLacksChanges = errors.New("its change log does not reach back far enough")
+
 // An importRun copies one export.
 type importRun struct {
 	*Mirror
@@ -32,8 +35,11 @@ type importRun struct {
 	exportID     uint64
 	isEverything bool
 	// listed has the names outside the content areas, if everything is copied.
-	listed                map[name]bool
-	directories           *step
+	listed map[name]bool
+	// wasImported has the keys of the files that an interrupted copy has placed. Another program may have taken them since.
+	wasImported map[uint64]bool
+	// changed has the directories to sync.
+	changed               *step
 	tempCount, totalBytes atomic.Int64
 }
 
@@ -41,7 +47,7 @@ type importRun struct {
 // is less busy, and from whose tree no uplink takes files.
 func (m *Mirror) importState(ctx context.Context, need copyNeed, minIndex uint64) error {
 	m.mutex.Lock()
-	if minIndex = max(minIndex, m.applied.index, FirstIndex); len(m.queue) > 0 { // A crash may have cut any of them.
+	if minIndex = max(minIndex, m.applied.index, m.durable.attemptedIndex, FirstIndex); len(m.queue) > 0 { // A crash may have cut any of them.
 		minIndex = max(minIndex, m.queue[len(m.queue)-1].Index)
 	}
 	m.mutex.Unlock()
@@ -50,39 +56,50 @@ func (m *Mirror) importState(ctx context.Context, need copyNeed, minIndex uint64
 		return errNoSource
 	}
 	slices.SortStableFunc(peers, func(a, b Peer) int { return compareBools(a.IsLeader, b.IsLeader) })
-	if err := m.saveNeed(need); err != nil {
+	if err := m.saveNeed(need, 0); err != nil {
 		return err
 	}
-	var err error
+	// Only the changes say what has been removed, so a peer that has them is worth waiting for.
+	var lacksChanges []Peer
 	for _, peer := range peers {
-		if err = m.importFrom(ctx, peer.ID, minIndex); !errors.Is(err, errNoSource) {
-			break
+		err := m.importFrom(ctx, peer.ID, minIndex, m.getCheckpoint().need == needsEverything)
+		if errors.Is(err, errLacksChanges) {
+			lacksChanges = append(lacksChanges, peer)
+		} else if !errors.Is(err, errNoSource) {
+			return err
 		}
 		m.options.Logger.Debug("a member has not supplied its files", "member", peer.ID, "error", err)
 	}
-	return err
+	if len(lacksChanges) < len(peers) {
+		return errNoSource
+	}
+	return m.saveNeed(needsEverything, 0)
 }
 
-func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex uint64) error {
+func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex uint64, isEverything bool) error {
 	var afterIndex uint64
-	if c := m.getCheckpoint(); c.need != needsEverything {
-		afterIndex = c.index
+	if !isEverything {
+		afterIndex = m.getCheckpoint().index
 	}
-	run, startTime := &importRun{Mirror: m, from: from, listed: map[name]bool{}, directories: newStep()}, time.Now()
+	run, startTime := &importRun{Mirror: m, from: from, listed: map[name]bool{}, changed: newStep()}, time.Now()
 	var imported checkpoint
-	err := m.useResponse(ctx, from, wire.AppendUvarint(wire.AppendUvarint([]byte{requestExport}, afterIndex), minIndex), func(r *response) error {
+	var err error
+	if run.wasImported, err = m.changes.readImported(); err != nil {
+		return err
+	}
+	err = m.useResponse(ctx, from, wire.AppendUvarint(wire.AppendUvarint([]byte{requestExport}, afterIndex), minIndex), func(r *response) error {
 		d := wire.NewDecoder(r.readRecord())
 		if run.exportID, imported, run.isEverything = d.ReadUint64(), readCheckpoint(d), d.ReadBool(); d.Finish() != nil {
 			return d.Finish()
+		} else if run.isEverything != isEverything {
+			return errLacksChanges
 		}
 		m.options.Logger.Info("this member copies the files of another", "after_command", afterIndex, "command", imported.index, "is_everything", run.isEverything)
 		m.mutex.Lock()
 		m.copiedCount = 0
 		m.mutex.Unlock()
-		if run.isEverything { // An interrupted copy of everything has changed more than the change log says.
-			if err := m.saveNeed(needsEverything); err != nil {
-				return err
-			}
+		if err := m.saveNeed(needsChanges, imported.index); err != nil {
+			return err
 		}
 		return run.copyEntries(ctx, r)
 	})
@@ -94,7 +111,7 @@ func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex u
 			err = cmp.Or(err, run.removeUnlisted(name(area.Name)))
 		}
 	}
-	if err := cmp.Or(err, run.directories.syncAll(m.fs)); err != nil {
+	if err := cmp.Or(err, run.changed.syncAll(m.fs)); err != nil {
 		return err
 	}
 	m.applyMutex.Lock()
@@ -133,6 +150,8 @@ func (r *importRun) copyEntries(ctx context.Context, entries *response) error {
 			err = r.copyOtherEntry(e)
 		case e.linked != "":
 			links = append(links, e)
+		case r.isImported(e):
+			r.countCopied(1)
 		default:
 			batch, batchBytes = append(batch, e), batchBytes+e.sizeBytes-max(e.offset, 0)
 		}
@@ -154,13 +173,33 @@ func (r *importRun) copyEntries(ctx context.Context, entries *response) error {
 	return nil
 }
 
+func (e *entry) computeKey() uint64 {
+	return xxhash.Sum64(wire.AppendUvarint(wire.AppendTime(wire.AppendSize([]byte(e.name), e.sizeBytes), e.modTime), e.index))
+}
+
+func (r *importRun) isImported(e *entry) bool {
+	return r.layout.isContent(e.name) && r.wasImported[e.computeKey()] && (e.index > 0 || r.isTaken(e))
+}
+
+// isTaken lets a copy of everything, which knows no commands, still compare the bytes of the files that it has placed.
+func (r *importRun) isTaken(e *entry) bool {
+	info, err := r.statName(e.name)
+	return info == nil && err == nil
+}
+
+func (r *importRun) countCopied(count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.copiedCount += int64(count)
+}
+
 func (r *importRun) copyOtherEntry(e *entry) (err error) {
 	r.placeMutex.Lock()
 	defer r.placeMutex.Unlock()
 	if e.kind == entryDirectory {
-		err = r.createDirectories(r.directories, e.name, e.mode)
+		err = r.createDirectories(r.changed, e.name, e.mode)
 	} else {
-		r.directories.addDirectories(filepath.Dir(r.layout.locate(e.name)))
+		r.changed.addDirectories(filepath.Dir(r.layout.locate(e.name)))
 		err = r.removeName(e.name)
 	}
 	if isRefusal(err) {
@@ -177,7 +216,7 @@ func (r *importRun) copyLink(e *entry) error {
 	if occupant, err := r.fs.Lstat(r.layout.locate(e.name)); err == nil && vfs.IsSameFile(target, occupant) {
 		return nil
 	}
-	return r.linkFile(r.directories, r.layout.locate(e.linked), e.name, e.mode)
+	return r.linkFile(r.changed, r.layout.locate(e.linked), e.name, e.mode)
 }
 
 // planRequest asks for no more of e than this member may lack.
@@ -213,21 +252,24 @@ func (r *importRun) copyFiles(ctx context.Context, entries []*entry) error {
 		return err
 	})
 	err = cmp.Or(err, syncAndClose(files))
-	var deliveryCount int64
+	var keys []uint64
+	placed := newStep()
 	for index, e := range entries {
-		if path := temporaryPaths[index]; path != "" && err == nil {
-			err = r.placeImported(path, e)
-		} else if path != "" {
-			_ = r.fs.Remove(path)
+		path := temporaryPaths[index]
+		if path != "" && err == nil {
+			err = r.placeImported(placed, path, e)
 		}
-		if r.layout.isContent(e.name) {
-			deliveryCount++
+		if path != "" && err != nil {
+			_ = r.fs.Remove(path) // The next start removes what is left.
+		} else if err == nil && r.layout.isContent(e.name) {
+			keys = append(keys, e.computeKey())
 		}
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.copiedCount += deliveryCount
-	return err
+	r.countCopied(len(keys))
+	if syncErr := placed.syncAll(r.fs); syncErr != nil || len(keys) == 0 {
+		return cmp.Or(err, syncErr)
+	}
+	return cmp.Or(err, r.changes.saveImported(keys))
 }
 
 // receiveFile returns an unsynced file unless e needs none, and its path unless it was changed in place.
@@ -237,17 +279,17 @@ func (r *importRun) receiveFile(source *response, e *entry, offset int64) (file 
 		return nil, "", source.err
 	}
 	r.totalBytes.Add(max(sizeBytes-offset, 0))
-	if offset > 0 || e.offset == 0 && !r.layout.isContent(e.name) { // It keeps its other names.
+	if e.offset >= 0 && !r.layout.isContent(e.name) { // It keeps its other names.
 		if file, err = r.fs.OpenFile(path, os.O_RDWR|os.O_CREATE, e.mode); err != nil {
 			return nil, "", err
 		}
-		r.directories.addDirectories(filepath.Dir(path))
-		return file, "", cmp.Or(receiveBytes(file, offset, source, sizeBytes-offset), file.Truncate(sizeBytes))
+		r.changed.addDirectories(filepath.Dir(path))
+		return file, "", cmp.Or(r.syncAncestors(e.name), receiveBytes(file, offset, source, sizeBytes-offset), file.Truncate(sizeBytes))
 	}
 	if temporaryPath = r.layout.locateContent(serial{rand.Uint64(), uint64(r.tempCount.Add(1))}, exportSuffix); !r.layout.isContent(e.name) {
 		temporaryPath = path + placingSuffix
 		r.placeMutex.Lock()
-		err = r.createDirectories(r.directories, e.name.getParent(), 0o700)
+		err = r.createDirectories(r.changed, e.name.getParent(), 0o700)
 		r.placeMutex.Unlock()
 	}
 	if err == nil {
@@ -260,10 +302,10 @@ func (r *importRun) receiveFile(source *response, e *entry, offset int64) (file 
 }
 
 // placeImported replaces a file of a content area only if the group has put it there.
-func (r *importRun) placeImported(temporaryPath string, e *entry) error {
-	err := r.placeFile(r.directories, temporaryPath, e.name, e.mode, e.offset != offsetCreated || !r.layout.isContent(e.name))
+func (r *importRun) placeImported(placed *step, temporaryPath string, e *entry) error {
+	err := r.placeFile(placed, temporaryPath, e.name, e.mode, e.offset != offsetCreated || !r.layout.isContent(e.name))
 	if isRefusal(err) {
-		_, err = r.setAside(r.directories, temporaryPath, e.name)
+		_, err = r.setAside(placed, temporaryPath, e.name)
 	}
 	return err
 }
@@ -277,7 +319,7 @@ func (r *importRun) removeUnlisted(n name) error {
 	if !r.listed[n] && r.layout.mayBeForeign(n) {
 		return nil
 	} else if !info.IsDir() && !r.listed[n] {
-		r.directories.addDirectories(filepath.Dir(r.layout.locate(n)))
+		r.changed.addDirectories(filepath.Dir(r.layout.locate(n)))
 		return r.removeName(n)
 	} else if !info.IsDir() {
 		return nil

@@ -12,7 +12,8 @@ import (
 type Area struct {
 	Name, Path string
 	// IsContent marks an area of delivered files, which other programs may add to and remove from. In any other area
-	// the members have the same files, except for those that end with [vfs.TemporarySuffix].
+	// the members have the same files, except for those that end with [vfs.TemporarySuffix]. A hard link
+	// from a content area to one of those shows its writes, and must be removed before that file is removed or replaced.
 	IsContent bool
 	// IsRequired marks an area that is never created, because its absence means that its disk is not mounted.
 	IsRequired bool
@@ -25,7 +26,7 @@ type Area struct {
 type Layout struct {
 	// Areas are copied in this order, so the areas with the targets of hard links come first.
 	Areas []Area
-	// LocalPaths are files and directories that are not replicated, even inside an area.
+	// LocalPaths are files and directories that are not replicated, even inside an area. One may end with "*".
 	LocalPaths []string
 	// Directory has the files of this package, and SetAsideDirectory receives what is in the way of a delivery. Both are on
 	// the file system of the content areas.
@@ -54,7 +55,10 @@ func (l *Layout) findName(path string) name {
 		}
 	}
 	if found == nil || !found.IsContent && strings.HasSuffix(path, vfs.TemporarySuffix) ||
-		slices.ContainsFunc(l.LocalPaths, func(local string) bool { return len(local) > len(found.Path) && isInside(local, path) }) {
+		slices.ContainsFunc(l.LocalPaths, func(local string) bool {
+			prefix, isPattern := strings.CutSuffix(local, "*")
+			return len(local) > len(found.Path) && (isInside(local, path) || isPattern && strings.HasPrefix(path, prefix))
+		}) {
 		return ""
 	}
 	return name(found.Name + path[len(found.Path):])

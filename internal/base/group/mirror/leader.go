@@ -1,10 +1,8 @@
 package mirror
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -16,21 +14,15 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/semaphore"
-
 	"courier/internal/base/group"
-	"courier/internal/format/wire"
 	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
 )
 
 const (
 	// A larger file is a blob instead of a part of its segment.
-	maxPackedDeliveryBytes = 256 << 10
+	maxPackedDeliveryBytes = 32 << 10
 	maxPackedStateBytes    = 8 << 20
-	// maxPreparingCount renames read their files at once.
-	maxPreparingCount = 8
 	// The base is not told of the last 1/reservedDiskShare of a disk, or maxReservedBytes, so that the log and the segments have room.
 	reservedDiskShare = 20
 	maxReservedBytes  = 256 << 20
@@ -38,8 +30,8 @@ const (
 
 // Group is the consensus of one term.
 type Group interface {
-	// Propose is [group.Replica.Propose]. It waits while the group is busy.
-	Propose(ctx context.Context, command, contentDescription []byte) error
+	// Propose is [group.Replica.Propose] or [group.Replica.ProposeInOrder]. It waits while the group is busy.
+	Propose(ctx context.Context, command, contentDescription []byte, isOrdered bool) error
 	// GetFreeBytes returns the free space that a majority of the voters has for content.
 	GetFreeBytes() int64
 }
@@ -49,22 +41,19 @@ type Group interface {
 // Two changes take effect here before their commit, and wait for the next command: a new directory and a new hard link.
 // Neither can hide or change a committed file.
 type FS struct {
-	vfs.FS           // disk, for the reads
-	disk             vfs.FS
-	mirror           *Mirror
-	layout           *Layout
-	group            Group
-	workingDirectory string
-	term             uint64
-	serialCount      atomic.Uint64
-	lifetime         context.Context
-	endTerm          context.CancelCauseFunc
-	committer        committer
-	commits          sync.WaitGroup
+	vfs.FS      // disk, for the reads
+	disk        vfs.FS
+	mirror      *Mirror
+	layout      *Layout
+	group       Group
+	term        uint64
+	serialCount atomic.Uint64
+	lifetime    context.Context
+	endTerm     context.CancelCauseFunc
+	committer   committer
+	commits     sync.WaitGroup
 	// unawaitedCount counts the submissions of submitLater that are not committed yet.
-	unawaitedCount atomic.Int64
-	preparing      concurrency.Semaphore
-	packedMemory   *semaphore.Weighted
+	unawaitedCount, unawaitedRemovalCount atomic.Int64
 
 	mutex        sync.Mutex
 	handles      map[string]map[*file]bool
@@ -79,12 +68,18 @@ var _ vfs.Replicated = (*FS)(nil)
 func (m *Mirror) Lead(ctx context.Context, term uint64, consensus Group) *FS {
 	f := &FS{
 		FS: m.fs, disk: m.fs, mirror: m, layout: m.layout, group: consensus, term: term,
-		preparing: concurrency.NewSemaphore(maxPreparingCount), packedMemory: semaphore.NewWeighted(2 * maxSegmentBytes),
-		handles: map[string]map[*file]bool{}, descriptions: map[string]vfs.RenameDescription{}, copiedAhead: map[string]blob{},
+		committer: committer{slots: concurrency.NewSemaphore(maxCommandCount)},
+		handles:   map[string]map[*file]bool{}, descriptions: map[string]vfs.RenameDescription{}, copiedAhead: map[string]blob{},
 	}
-	f.workingDirectory, _ = os.Getwd() // Without one, no relative path resolves.
 	f.lifetime, f.endTerm = context.WithCancelCause(ctx)
 	return f
+}
+
+// PrepareTree precedes the start of the base.
+func (f *FS) PrepareTree() {
+	if f.mirror.options.HasHook {
+		f.mirror.unlinkBlobs(f.mirror.listPinnedBlobs())
+	}
 }
 
 // GetLifetime returns a context that ends with the term, or when a failure has made the term useless.
@@ -107,11 +102,16 @@ func (f *FS) checkTerm() error {
 
 func (f *FS) allocateSerial() serial { return serial{f.term, f.serialCount.Add(1)} }
 
+var getWorkingDirectory = sync.OnceValue(func() string {
+	directory, _ := os.Getwd() // Without one, no relative path resolves.
+	return directory
+})
+
 func (f *FS) resolvePath(path string) string {
 	if filepath.IsAbs(path) {
 		return filepath.Clean(path)
 	}
-	return filepath.Join(f.workingDirectory, path)
+	return filepath.Join(getWorkingDirectory(), path)
 }
 
 func (f *FS) findName(path string) name { return f.layout.findName(f.resolvePath(path)) }
@@ -121,8 +121,7 @@ func (f *FS) IsReplicated(path string) bool { return f.findName(path) != "" }
 
 // ConfirmLeadership implements [vfs.Replicated].
 func (f *FS) ConfirmLeadership() error {
-	_, err := f.commitCommand(command{kind: commandBarrier, id: f.allocateSerial()})
-	return cmp.Or(f.checkTerm(), err)
+	return f.commitBarrier(command{kind: commandBarrier, id: f.allocateSerial()})
 }
 
 // GetSpace reports no more than a majority can store.
@@ -147,9 +146,23 @@ func (f *FS) SyncDirectory(path string) error {
 }
 
 // submitLater does not wait for o.
-func (f *FS) submitLater(operations ...*operation) {
-	f.unawaitedCount.Add(1)
-	f.enqueue(&submission{operations: operations})
+func (f *FS) submitLater(o *operation) {
+	f.countUnawaited(o, 1)
+	f.enqueue(&submission{operations: []*operation{o}})
+}
+
+func (f *FS) countUnawaited(o *operation, count int64) {
+	if f.unawaitedCount.Add(count); o.kind == kindRemove || o.kind == kindDiscard {
+		f.unawaitedRemovalCount.Add(count)
+	}
+}
+
+// awaitRemovals precedes a change that takes effect before its commit, which an earlier removal would undo.
+func (f *FS) awaitRemovals() error {
+	if f.unawaitedRemovalCount.Load() > 0 {
+		return f.submit()
+	}
+	return f.checkTerm()
 }
 
 // Mkdir implements [vfs.FS].
@@ -183,12 +196,21 @@ func (f *FS) Chtimes(path string, modTime time.Time) error {
 	return f.disk.Chtimes(path, modTime)
 }
 
-// ReportRemoval implements [vfs.Replicated].
-func (f *FS) ReportRemoval(sizeBytes int64, modTime time.Time, paths ...string) {
-	for _, path := range paths {
-		if n := f.findName(path); n != "" {
-			f.submitLater(&operation{kind: kindDiscard, name: n, sizeBytes: sizeBytes, modTime: modTime})
+// Lock implements [vfs.FS].
+func (f *FS) Lock(path string) (io.Closer, error) {
+	if n := f.findName(path); n != "" {
+		if err := f.prepareFile(path, n, os.O_CREATE, 0o600); err != nil {
+			return nil, err
 		}
+	}
+	return f.disk.Lock(path)
+}
+
+// ReportRemoval implements [vfs.Replicated].
+func (f *FS) ReportRemoval(path string, sizeBytes int64) {
+	info, err := f.disk.Lstat(path)
+	if n := f.findName(path); n != "" && (isAbsent(err) || err == nil && (!info.Mode().IsRegular() || info.Size() != sizeBytes)) {
+		f.submitLater(&operation{kind: kindDiscard, name: n, sizeBytes: sizeBytes})
 	}
 }
 
@@ -202,9 +224,10 @@ func (t tree) Mkdir(path string, mode fs.FileMode) error {
 	n := t.findName(path)
 	if n == "" {
 		return t.local.Mkdir(path, mode)
-	} else if err := t.checkTerm(); err != nil {
+	} else if err := t.awaitRemovals(); err != nil {
 		return err
 	}
+	t.mirror.directories.forget(n)
 	err := t.local.Mkdir(path, mode)
 	if err == nil {
 		t.submitLater(&operation{kind: kindMakeDirectory, name: n, mode: mode})
@@ -230,7 +253,7 @@ func (t tree) Link(oldPath, newPath string) error {
 	case source == "":
 		return t.putFile(oldPath, newPath, false, false)
 	}
-	if err := cmp.Or(t.checkTerm(), t.flushHandles(oldPath)); err != nil {
+	if err := cmp.Or(t.awaitRemovals(), t.flushHandles(oldPath)); err != nil {
 		return err
 	}
 	err := t.local.Link(oldPath, newPath)
@@ -335,32 +358,11 @@ func (f *FS) putFile(sourcePath, path string, mayReplace, isRename bool) error {
 		}
 		return f.disk.Remove(sourcePath)
 	}
-	info, err := f.disk.Lstat(sourcePath)
-	if err != nil {
+	batch := &renameBatch{tree: tree{f, f.disk}}
+	if err := batch.addDelivery(sourcePath, path, mayReplace, isRename); err != nil {
 		return err
 	}
-	if sizeBytes := info.Size(); sizeBytes <= maxPackedDeliveryBytes {
-		if f.packedMemory.Acquire(f.lifetime, sizeBytes) != nil {
-			return f.checkTerm()
-		}
-		defer f.packedMemory.Release(sizeBytes)
-	}
-	f.countExpected(1)
-	s := &submission{operations: []*operation{o}, done: make(chan struct{})}
-	if s.intent, err = f.stageDelivery(o, sourcePath, path, isRename); err == nil {
-		defer f.mirror.holdBlobs(o)()
-		f.enqueue(s)
-	}
-	if f.countExpected(-1); err == nil {
-		<-s.done
-		err = s.err
-	}
-	if refused, isRefused := errors.AsType[refusedDelivery](err); isRefused && isRename {
-		if err := f.disk.Rename(refused.setAsidePath, sourcePath); err != nil {
-			f.endTerm(err) // The caller would take the absent source for a delivery.
-		}
-	}
-	return err
+	return batch.Finish()[sourcePath]
 }
 
 // describeStateFile sets the content of o. A blob is a copy, because the file may change later.
@@ -391,140 +393,4 @@ func (f *FS) describeFile(o *operation, path string, maxPackedBytes int64) error
 		_, err = io.ReadFull(io.NewSectionReader(source, 0, o.sizeBytes), o.data)
 	}
 	return err
-}
-
-// stageDelivery sets the content of o, gives the source its staged name, and returns the encoded intent if it has one.
-func (f *FS) stageDelivery(o *operation, sourcePath, path string, isRename bool) (intent []byte, err error) {
-	f.mutex.Lock()
-	description, isDescribed := f.descriptions[f.resolvePath(sourcePath)]
-	f.mutex.Unlock()
-	f.preparing.Acquire()
-	defer f.preparing.Release()
-	if err := cmp.Or(f.checkTerm(), f.checkDestination(path, o.mayReplace), f.describeFile(o, sourcePath, maxPackedDeliveryBytes)); err != nil {
-		return nil, err
-	}
-	var digest []byte
-	if isDescribed {
-		digest, intent = description.SHA256[:], wire.AppendUint64(wire.AppendBytes(nil, description.Intent), xxhash.Sum64(description.Intent))
-	}
-	if description.OccupantPath != "" {
-		o.other = f.findName(description.OccupantPath)
-	}
-	if o.content = f.allocateSerial(); o.sizeBytes > maxPackedDeliveryBytes {
-		b, err := f.ensureBlob(sourcePath, o.sizeBytes, digest)
-		if o.content, o.digest = b.id, b.digest; err != nil {
-			return nil, err
-		}
-	}
-	stagedPath := f.layout.locateContent(o.content, stagedSuffix)
-	if isRename {
-		err = f.disk.Rename(sourcePath, stagedPath)
-	} else {
-		err = f.mirror.linkOrCopy(sourcePath, stagedPath)
-	}
-	if err == nil {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		delete(f.descriptions, f.resolvePath(sourcePath))
-		delete(f.copiedAhead, f.resolvePath(sourcePath))
-	}
-	return intent, err
-}
-
-func (f *FS) countExpected(count int) {
-	f.committer.mutex.Lock()
-	defer f.committer.mutex.Unlock()
-	f.committer.expectedCount += count
-}
-
-// ensureBlob returns the blob that was copied ahead for the file at path, or a new one. digest may be empty.
-func (f *FS) ensureBlob(path string, sizeBytes int64, digest []byte) (blob, error) {
-	f.mutex.Lock()
-	b, isCopied := f.copiedAhead[f.resolvePath(path)]
-	f.mutex.Unlock()
-	if isCopied && bytes.Equal(b.digest, digest) && f.mirror.renewBlob(b.id) {
-		return b, nil
-	}
-	if len(digest) == 0 {
-		var err error
-		if digest, err = hashPath(f.lifetime, f.disk, path); err != nil {
-			return blob{}, err
-		}
-	}
-	b = blob{f.allocateSerial(), sizeBytes, digest}
-	if err := f.mirror.linkOrCopy(path, f.layout.locateContent(b.id, blobSuffix)); err != nil {
-		return blob{}, err
-	}
-	f.mirror.addBlob(b.id)
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.copiedAhead[f.resolvePath(path)] = b
-	return b, nil
-}
-
-// CopyAhead implements [vfs.Replicated].
-func (f *FS) CopyAhead(path string, digest [sha256.Size]byte) error {
-	info, err := f.disk.Stat(path)
-	if err != nil {
-		return err
-	}
-	f.forgetSource(path)
-	b, err := f.ensureBlob(path, info.Size(), digest[:])
-	if err != nil {
-		return err
-	}
-	defer f.mirror.holdBlobs(&operation{content: b.id, digest: b.digest})()
-	_, err = f.commitCommand(command{commandBarrier, b.id, b.sizeBytes, b.digest})
-	return cmp.Or(f.checkTerm(), err)
-}
-
-// DescribeRename implements [vfs.Replicated].
-func (f *FS) DescribeRename(path string, description vfs.RenameDescription) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.descriptions[f.resolvePath(path)] = description
-}
-
-// forgetSource precedes the end of the local file at path.
-func (f *FS) forgetSource(path string) {
-	path = f.resolvePath(path)
-	f.mutex.Lock()
-	b, isCopied := f.copiedAhead[path]
-	delete(f.descriptions, path)
-	delete(f.copiedAhead, path)
-	f.mutex.Unlock()
-	if isCopied {
-		f.mirror.expireBlob(b.id)
-	}
-}
-
-// ListIntents implements [vfs.Replicated]. It must precede the first rename of the term.
-func (f *FS) ListIntents() (intents [][]byte, err error) {
-	encoded, err := vfs.ReadFile(f.disk, f.layout.IntentPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	f.committer.mutex.Lock()
-	defer f.committer.mutex.Unlock()
-	// A damaged intent and those after it are lost, and their files are delivered again.
-	for d := wire.NewDecoder(encoded); d.Len() > 0; {
-		intent, checksum := d.ReadBytes(), d.ReadUint64()
-		if d.Err() != nil || checksum != xxhash.Sum64(intent) {
-			break
-		}
-		intents, f.committer.intentBytes = append(intents, intent), int64(len(encoded)-d.Len())
-	}
-	return intents, nil
-}
-
-// ClearIntents implements [vfs.Replicated].
-func (f *FS) ClearIntents() {
-	f.mutex.Lock()
-	clear(f.descriptions)
-	f.mutex.Unlock()
-	f.committer.mutex.Lock()
-	defer f.committer.mutex.Unlock()
-	f.committer.intentBytes = 0
 }

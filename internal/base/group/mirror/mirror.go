@@ -55,6 +55,8 @@ type Options struct {
 	Layout Layout
 	Peers  Peers
 	Logger *slog.Logger
+	// HasHook makes a leader keep no second link to a delivered file, because programs such as gzip refuse those.
+	HasHook bool
 	// OnProgress is called whenever [Mirror.GetProgress] may have changed. It must not block.
 	OnProgress func()
 }
@@ -75,14 +77,15 @@ type Progress struct {
 
 // Mirror applies the commands of a group to one member's directories. It is safe for concurrent use.
 type Mirror struct {
-	fs      vfs.FS
-	layout  *Layout
-	options Options
-	work    concurrency.Signal
-	fetches singleflight.Group
-	tasks   sync.WaitGroup
+	fs          vfs.FS
+	layout      *Layout
+	options     Options
+	work        concurrency.Signal
+	fetches     singleflight.Group
+	tasks       sync.WaitGroup
+	directories durableDirectories
 	// placeMutex is held while something may be set aside, so that it is not a directory which another goroutine has just made.
-	placeMutex sync.Mutex
+	placeMutex sync.RWMutex
 
 	// applyMutex is held while the directories change, and guards the fields below. It is taken before mutex.
 	applyMutex sync.Mutex
@@ -152,6 +155,11 @@ func (m *Mirror) Close() error {
 	defer m.applyMutex.Unlock()
 	err := m.finishStep()
 	m.step.closeFiles()
+	for _, file := range m.contents.blobs {
+		if file != nil {
+			_ = file.Close()
+		}
+	}
 	return errors.Join(err, m.changes.records.Close())
 }
 
@@ -246,7 +254,7 @@ func (m *Mirror) advance(ctx context.Context) (hasWorked bool, err error) {
 		case errors.Is(err, errLostFile):
 			m.options.Logger.Warn("this member's files are compared with another member's", "reason", err)
 			m.abandonStep(err)
-			return true, m.saveNeed(needsEverything)
+			return true, m.saveNeed(needsEverything, 0)
 		}
 		return true, err
 	}
@@ -263,14 +271,14 @@ func (m *Mirror) applyCommand(ctx context.Context, pending []group.Command) erro
 	if err != nil {
 		return err
 	}
-	var operations []*operation
-	switch c.kind {
-	case commandInline:
+	m.mutex.Lock()
+	operations := m.waiters[c.id].operations
+	m.mutex.Unlock()
+	if operations == nil && c.kind == commandInline {
 		operations, err = m.layout.decodeOperations(c.body)
-	case commandSegment:
+	} else if operations == nil && c.kind == commandSegment {
 		m.lookAhead(ctx, pending[1:])
 		operations, err = m.loadSegment(ctx, c, index)
-	case commandBarrier:
 	}
 	if err != nil {
 		return err

@@ -39,7 +39,7 @@ const (
 	kindSetTime
 	kindMakeDirectory
 	kindRemove
-	// kindDiscard removes the file if it has sizeBytes and modTime.
+	// kindDiscard removes the file if it is a regular one of sizeBytes, and so no stub.
 	kindDiscard
 	// kindRename and kindLink have their source in other.
 	kindRename
@@ -54,6 +54,8 @@ type operation struct {
 	mode              fs.FileMode
 	modTime           time.Time
 	mayReplace        bool
+	// isCopiedAhead reports that a member may have the blob, or be fetching it.
+	isCopiedAhead bool
 	// content names the staged file and the blob of a put.
 	content serial
 	// digest is the SHA-256 of the blob, or empty if data has the bytes.
@@ -70,7 +72,7 @@ func (l *Layout) isDelivery(o *operation) bool { return o.kind == kindPut && l.i
 func appendOperation(b []byte, o *operation) []byte {
 	b = wire.AppendBytes(wire.AppendBytes(append(b, byte(o.kind)), o.name), o.other)
 	b = wire.AppendUvarint(wire.AppendSize(wire.AppendSize(b, o.offset), o.sizeBytes), o.mode)
-	b = appendSerial(wire.AppendBool(wire.AppendTime(b, o.modTime), o.mayReplace), o.content)
+	b = appendSerial(wire.AppendBool(wire.AppendBool(wire.AppendTime(b, o.modTime), o.mayReplace), o.isCopiedAhead), o.content)
 	return wire.AppendBytes(wire.AppendBytes(b, o.digest), o.data)
 }
 
@@ -80,8 +82,8 @@ func (l *Layout) decodeOperations(encoded []byte) ([]*operation, error) {
 	operations := wire.ReadList(d, func(d *wire.Decoder) *operation {
 		o := &operation{
 			kind: operationKind(d.ReadUint8()), name: l.readName(d), other: name(d.ReadString()), offset: d.ReadSize(), sizeBytes: d.ReadSize(),
-			mode: fs.FileMode(d.ReadBounded(1<<32 - 1)), modTime: d.ReadTime(), mayReplace: d.ReadBool(), content: readSerial(d),
-			digest: d.ReadBytes(), data: d.ReadBytes(),
+			mode: fs.FileMode(d.ReadBounded(1<<32 - 1)), modTime: d.ReadTime(), mayReplace: d.ReadBool(), isCopiedAhead: d.ReadBool(),
+			content: readSerial(d), digest: d.ReadBytes(), data: d.ReadBytes(),
 		}
 		if o.kind < kindPut || o.kind > kindLink || (o.other != "" || o.kind >= kindRename) && l.findArea(o.other) == nil {
 			d.Failf("unknown operation %d on %q and %q", o.kind, o.name, o.other)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -20,6 +21,8 @@ const (
 	// A member pins at most 1/pinnedDiskShare of its disk for the others, and no more than is free.
 	pinnedDiskShare = 10
 )
+
+var maxOpenBlobCount = vfs.GetDescriptorShare(16)
 
 // A segment is the content of one command.
 type segment struct {
@@ -38,7 +41,9 @@ type contentTable struct {
 	pinned      []*segment
 	pending     map[serial]*segment
 	pinnedBytes int64
-	blobs       map[serial]struct{}
+	// blobs has nil for a blob that is in the directory, and otherwise the open file.
+	blobs     map[serial]vfs.File
+	openCount int
 	// unusedBlobs has the time of the last use of each blob that is in no segment.
 	unusedBlobs map[serial]time.Time
 	holdCounts  map[serial]int
@@ -69,7 +74,7 @@ func (m *Mirror) addSegment(id serial, sizeBytes int64, operations []*operation)
 	defer m.mutex.Unlock()
 	for _, o := range operations {
 		if o.hasBlob() {
-			s.blobs, s.sizeBytes, m.contents.blobs[o.content] = append(s.blobs, o.content), s.sizeBytes+o.sizeBytes, struct{}{}
+			s.blobs, s.sizeBytes, m.contents.blobs[o.content] = append(s.blobs, o.content), s.sizeBytes+o.sizeBytes, nil
 			delete(m.contents.unusedBlobs, o.content)
 		}
 	}
@@ -79,7 +84,7 @@ func (m *Mirror) addSegment(id serial, sizeBytes int64, operations []*operation)
 func (m *Mirror) addBlob(id serial) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.contents.blobs[id], m.contents.unusedBlobs[id] = struct{}{}, time.Now()
+	m.contents.blobs[id], m.contents.unusedBlobs[id] = nil, time.Now()
 }
 
 // renewBlob reports whether the member has a blob, which then stays for unusedBlobLifetime at least.
@@ -120,6 +125,37 @@ func (m *Mirror) expireBlob(id serial) {
 	}
 }
 
+// unlinkBlobs leaves delivered files with one link each. It keeps as many of their blobs open as it can afford, and gives
+// the others up. It requires the commands to be applied.
+func (m *Mirror) unlinkBlobs(ids []serial) {
+	for _, id := range ids {
+		path := m.layout.locateContent(id, blobSuffix)
+		file, err := m.fs.OpenFile(path, os.O_RDONLY, 0)
+		if err != nil {
+			continue
+		}
+		m.mutex.Lock()
+		if _, isKept := m.contents.blobs[id]; isKept && m.contents.openCount < maxOpenBlobCount {
+			m.contents.blobs[id], m.contents.openCount = file, m.contents.openCount+1
+		} else {
+			_ = file.Close()
+			delete(m.contents.blobs, id)
+		}
+		m.mutex.Unlock()
+		_ = m.fs.Remove(path) // Its release tries again.
+	}
+}
+
+// listPinnedBlobs returns those of the applied commands, the newest first.
+func (m *Mirror) listPinnedBlobs() (ids []serial) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, s := range slices.Backward(m.contents.pinned) {
+		ids = append(ids, s.blobs...)
+	}
+	return ids
+}
+
 func (m *Mirror) removeStaged(ids []serial) {
 	for _, id := range ids {
 		_ = m.fs.Remove(m.layout.locateContent(id, stagedSuffix)) // The next start removes what is left.
@@ -130,7 +166,7 @@ func (m *Mirror) removeStaged(ids []serial) {
 // that needs what this one had pinned gets it from a third, or copies the directories.
 func (m *Mirror) loadContents() error {
 	m.contents = contentTable{
-		segments: map[serial]*segment{}, pending: map[serial]*segment{}, blobs: map[serial]struct{}{}, unusedBlobs: map[serial]time.Time{}, holdCounts: map[serial]int{},
+		segments: map[serial]*segment{}, pending: map[serial]*segment{}, blobs: map[serial]vfs.File{}, unusedBlobs: map[serial]time.Time{}, holdCounts: map[serial]int{},
 	}
 	directory := m.layout.getContentDirectory()
 	if err := vfs.MkdirAllSynced(m.fs, directory, 0o700); err != nil {
@@ -225,6 +261,9 @@ func (m *Mirror) takeReleased(budgetBytes int64) (segments []*segment, blobs []s
 	for _, s := range segments {
 		delete(t.segments, s.id)
 		for _, id := range s.blobs {
+			if file := t.blobs[id]; file != nil {
+				_, t.openCount = file.Close(), t.openCount-1
+			}
 			delete(t.blobs, id)
 		}
 	}

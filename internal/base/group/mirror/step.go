@@ -155,7 +155,7 @@ func (m *Mirror) resetStep(cause error) {
 }
 
 // saveNeed durably records that the directories are about to differ from the checkpoint, or do.
-func (m *Mirror) saveNeed(need copyNeed) error {
+func (m *Mirror) saveNeed(need copyNeed, attemptedIndex uint64) error {
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
 	if err := m.finishStep(); err != nil {
@@ -163,10 +163,10 @@ func (m *Mirror) saveNeed(need copyNeed) error {
 	}
 	m.abortExports()
 	c := m.getCheckpoint()
-	if c.need >= need {
+	if c.need >= need && c.attemptedIndex >= attemptedIndex {
 		return nil
 	}
-	c.need = need
+	c.need, c.attemptedIndex = max(c.need, need), max(c.attemptedIndex, attemptedIndex)
 	if err := m.changes.saveStep(nil, c); err != nil {
 		return err
 	}

@@ -22,8 +22,6 @@ const (
 
 	filesPerRenamer = 64
 	maxRenamerCount = 4
-	// In a base group, the renames that wait at the same time share one commit.
-	maxGroupRenamerCount = 8192
 )
 
 // A Delivery is one verified file and the plan for it.
@@ -101,13 +99,18 @@ func (r *Registry) PublishBatch(batch []*Delivery) {
 	directoryErr := r.tree.SyncDirectories(directories)
 	runStep(func(*Delivery) error { return directoryErr })
 
-	// The kernel renames one file at a time, but the checks and the lookups of the paths can overlap.
-	renamerCount, runLength := maxRenamerCount, filesPerRenamer
-	if _, isGroup := r.fs.(vfs.Replicated); isGroup {
-		renamerCount, runLength = maxGroupRenamerCount, 1
+	confined := r.tree.Confined
+	if replicated, isGroup := r.fs.(vfs.Replicated); isGroup {
+		renames := replicated.StartBatch(confined)
+		confined = renames
+		defer func() {
+			errs := renames.Finish()
+			runStep(func(d *Delivery) error { return errs[d.SourcePath] })
+		}()
 	}
-	concurrency.RunEach(renamerCount, slices.Collect(slices.Chunk(batch, runLength)), func(run []*Delivery) error {
-		vfs.ShareParents(r.tree.Confined, func(confined vfs.Tree) {
+	// The kernel renames one file at a time, but the checks and the lookups of the paths can overlap.
+	concurrency.RunEach(maxRenamerCount, slices.Collect(slices.Chunk(batch, filesPerRenamer)), func(run []*Delivery) error {
+		vfs.ShareParents(confined, func(confined vfs.Tree) {
 			for _, d := range run {
 				if d.Err == nil {
 					d.Err = r.publishFile(d, confined)

@@ -92,7 +92,9 @@ type Notifier struct {
 	changedDuringRun custody.IDSet
 	// hasUnsavedRemoval reports an unsaved result that no repeat can restore, because the hook has removed the file.
 	hasUnsavedRemoval bool
-	archival          archivalProgress
+	// removedIDs are the files that the hook has removed since the last save.
+	removedIDs []manifest.FileID
+	archival   archivalProgress
 }
 
 // Status is the state of the hook that an operator monitors.
@@ -166,15 +168,19 @@ func (n *Notifier) saveProgress() (err error) {
 	notified, hadUnsavedRemoval := n.notified, n.hasUnsavedRemoval
 	archived, exempt := n.archival.archived, n.archival.exempt
 	n.reported, n.isSaved, n.hasUnsavedRemoval = notified, true, false
+	removedIDs := n.removedIDs
 	n.archival.reportSets()
 	n.withoutLock(func() {
 		// These come first, because the hook does not run again for a notified file.
 		if err = errors.Join(saveIfChanged(&n.archival.savedArchived, archived), saveIfChanged(&n.archival.savedExempt, exempt)); err == nil {
+			n.reportRemovals(removedIDs)
 			err = n.file.SaveIDs(notified)
 		}
 	})
 	if err != nil {
 		n.isSaved, n.hasUnsavedRemoval = false, n.hasUnsavedRemoval || hadUnsavedRemoval
+	} else {
+		n.removedIDs = n.removedIDs[len(removedIDs):]
 	}
 	return err
 }

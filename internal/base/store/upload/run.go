@@ -157,6 +157,9 @@ func (r *run) uploadFile(ctx context.Context, file Notification, location string
 		return fmt.Errorf("verify the file after the hook: %w", err)
 	}
 	r.hasRemovedFile = r.hasRemovedFile || file.Destination != location
+	if r.hasRemovedFile {
+		r.removedIDs = append(r.removedIDs, file.ID)
+	}
 	return nil
 }
 
