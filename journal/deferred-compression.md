@@ -21,7 +21,7 @@ The last needs no knowledge of a fast link: that takes the files before they are
 **A wrong guess.** I took storing to be always the faster way to accept. On a hard disk it is not: 54 MB/s against 55 with compression,
 and the improvement then uses the disk twice more. The station now measures its disk, and compresses at once if the coders outrun it (bea949f7).
 
-The base's decoding rate is not an input. No record carries it, and a slow base delays the ack but still receives at the link's rate.
+The base's decoding rate became an input with [the light model](light-jpeg-model.md).
 
 ## The ID of the better payload
 
@@ -85,4 +85,3 @@ The check of the round trip is half of a station's time. It stays, because the o
 
 - A member of a bundle cannot be improved, so a deferred file travels alone, up to 32,768 of them. The backlog needs a way to replace an unbundled member.
 - `revoke --keep-known-files` at a relay cannot name the versions inside an improvement or a bundle. Run it at the base.
-- A burst on four cores peaks at about 310 MiB, as in 0.4.0. Coders, chunks, small files and spool segments have separate budgets.

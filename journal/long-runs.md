@@ -89,3 +89,23 @@ is the next thing to try.
 - **Parity of a large payload that is not cached** is written and read again once it outgrows the page cache. By arithmetic that allows
   25 MB/s. The VM's page cache hides this, and I did not measure it with little memory.
 - **The relay's reader** still has windows of 2 MiB and no turns. It was never the limit with one contact.
+
+## The seeks that were left
+
+A trace of the device's requests and of the fsyncs, on the mix. Each row adds one change, in one run on a busy VM.
+
+| change | data, MB/s | parity | station's seeks, flushes per GB |
+| --- | --- | --- | --- |
+| none | 58 | 54 | 476, 60 |
+| the digest chains are saved every 30 s instead of every second | 62.5 | | 390, 15 |
+| a manifest of the present key is sealed again instead of read | 66 | 60 | 199, 13 |
+| the offer window is three times as large before parity | | 63 | 184, 23 |
+
+A parity offer takes no file from the background compression, which was the objection to a larger window. Both disks are now 81% busy with parity, because a pass still ends before its second piece can leave.
+Files of 1.5 MB leave at 40 instead of 29 MB/s.
+
+A relay read each manifest at the offer and came back for the pieces, and neighbouring direct reads shared a page. Up to 2 MiB, it now prefetches both at the offer. Files of 1.5 MB leave it at 74 instead of 36 MB/s, with 0.2 instead of 1.8 seeks each.
+
+**Hashing on several cores** at the relay changed one contact by less than the noise of 7.5 to 10.5 Gbit/s. An execution trace of 2 GB in 1.9 s shows the obstacle. The sender's one goroutine is in `write` for 1.12 s, which on loopback
+includes the receiver's TCP, and waits 0.23 s for the socket. 12 Gbit/s allows 1.33 s. The station's one reader takes 1.0 s, and on tmpfs the relay's one writer 1.3. So three serial stages are each within 25% of the target, and their
+jitter adds up. One `writev` for a block and its frame, and a second write in flight at the relay, are untried.

@@ -81,3 +81,16 @@ The mutual dial at 9.6 kbit/s went from over 300 connections and no file to 4 co
 - **The start.** A contact needs about seven round trips and 8 kB before its first payload: TCP, TLS, the handshake message, the hello, the comparison, the capacity and the offer.
   That is most of the gap at 9.6 kbit/s without outages (0.83). Sending the hello with the handshake message would save one round trip.
 - **Headers.** A fragment of 1,300 bytes costs 87 more, and its pong and the acknowledgement of that up to 131.
+
+## Short outages
+
+The case `short_outages_discard_blocks` took 239 to 247 of its 300 s. Its link is down for 6 s in every 26, and needs 176 s for the file. `ss` once a second showed two causes.
+
+| change | seconds |
+| --- | --- |
+| none | 239 |
+| the flight window ignores the pings that span one silence, instead of falling to one packet | 226 |
+| and TCP's backoff stays below 1.5 target delays, instead of resuming 3 to 8 s after the link | 191 to 198, five runs |
+
+My first version subtracted the silence from those pings. Some then had a round trip near zero, and the window grew to 20 s of the link. The second ignored every silence, and never learned a round trip that had become longer.
+`TCP_RTO_MAX_MS` needs Linux 6.15. A link with a budget does not use it, because it would pay for each attempt, and neither does a fast one, whose rate may fall so far that the attempts fill it.

@@ -1,0 +1,45 @@
+# One memory budget, and one order for a station's disk
+
+## Memory
+
+A burst beside 60 relays took a station 725 MB on eight cores. `measure.py peak-memory` reproduces 558 MiB. Of 344 MiB of live heap, eight coders had 201, and the rest was small files,
+spool segments, chunks, spans and passes. Each had a limit of its own, and those add up to 240 MiB before the first coder. Garbage and free pages took another 180.
+
+| option | verdict |
+| --- | --- |
+| Lower every limit | Not built. Passes alone need 84 MiB on a hard disk, and four coders 96, but rarely at once. |
+| One semaphore | Not built. A pipeline holds chunks while it waits for a segment and the reverse, and a stalled link would hold memory that others wait for. |
+| **Accounts in an order, which never wait for each other** | Chosen. An empty account always gets its minimum, and claims what it lacked. Later accounts shrink by that as their work ends. |
+
+| change | peak RSS in MiB, one run each |
+| --- | --- |
+| before | 558 |
+| a budget of 136 MiB | 274 |
+| and a soft limit for the runtime, which follows the live heap | 229 |
+| a budget of 144 MiB, with coders before segments, on an idle VM | 242 |
+
+**The price.** A station has at most four coders, and one while parity passes run. A half-full station compresses at once, and took that burst in 46 s instead of 15. A smaller coder is the next gain: 10 of its
+24 MiB are samples as `int64`, and 6 are copies of a JPEG scan. Passes also claim 84 MiB on flash, where they need a quarter.
+
+The version table's cache and the blocks of sources that are still being written are outside the budget. With 60 contacts at once on an overloaded VM, a station reached 257 MiB, after which the limit's share of
+garbage went from 20 to 10%.
+
+## The disk
+
+On 62 machines, a station with a capped disk then delivered 23 MB/s of a limit of 62. `measure.py overload` reproduces that on the emulated disk, with six relays at a time for 4 s each. Its figure is the
+content that was accepted and has left once. Each row adds one change, in one run on a busy VM.
+
+| change | MB/s |
+| --- | --- |
+| none | 5.8 |
+| later copies wait while acceptances wait for the disk | 8.3 |
+| no compression at once because of a rate that contention had lowered | 8.7 |
+| writes take turns with reads, one at a time | 20.6 |
+| while later copies wait, the rest of a first copy brings no parity along | 22.1 |
+
+- **Contention looked like slow hardware.** Starved writes made the disk seem slower than the coders, and starved contacts made the link seem slow. The station then compressed, or even recoded, each file at once with
+  one coder. The disk's rule now applies only without a contact, and a link's rate is that of its fastest visit.
+- **The first change overshot.** With the passes gone, up to ten queued writes left reads a third of the disk, and a window of 4 s ended before one piece of 31 MB had left. A cut piece counts for nothing at another relay.
+- **Acceptance as a member of the [turns](turns.md)** was not built. It would occupy the only slot, and first copies would wait too.
+
+The disk's limit is about 45. It is 98% busy, with 27 seeks and 7 flushes a second, many of them for the ledger's flush at the start of each contact. A parity piece that replaces a lost one still reads the whole file.
