@@ -44,6 +44,7 @@ func TestLargeCatalogueLeavesRoomForPayload(t *testing.T) {
 			t.Errorf("all %d bytes of the catalogue preceded the first block", sizeBytes)
 		}
 		pair.requireDoneAfter(t, time.Minute)
+		catalogueBytes = countCatalogueBytes(station) // The contact has closed a bundle, which the catalogue names.
 		if sizeBytes := countCatalogueBytes(relay); sizeBytes != catalogueBytes {
 			t.Errorf("a done contact carried %d bytes of the catalogue, expected %d", sizeBytes, catalogueBytes)
 		}
