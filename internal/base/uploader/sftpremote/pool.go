@@ -21,6 +21,8 @@ const (
 	// operationBytes is the load of an operation without its data. A connection is added once each has busyBytes.
 	operationBytes = 32 << 10
 	busyBytes      = 512 << 10
+	// maxLoadBytes gives a connection two parts, so that it carries one during the other's open, fsync and close.
+	maxLoadBytes = busyBytes / 2
 )
 
 // A pool has the connections to one server. It is safe for concurrent use.
@@ -58,8 +60,8 @@ func (p *pool) setLogin(l *login) {
 
 // use calls operation with the least busy connection. The end of ctx closes that, because the library cannot cancel a request.
 func (p *pool) use(ctx context.Context, sizeBytes int64, operation func(*connection) error) error {
-	for ctx.Err() == nil {
-		c := p.reserve(sizeBytes + operationBytes)
+	for loadBytes := min(sizeBytes+operationBytes, maxLoadBytes); ctx.Err() == nil; {
+		c := p.reserve(loadBytes)
 		stop := context.AfterFunc(ctx, c.close)
 		<-c.ready
 		err := c.err
@@ -68,7 +70,7 @@ func (p *pool) use(ctx context.Context, sizeBytes int64, operation func(*connect
 		}
 		stop()
 		p.mutex.Lock()
-		c.loadBytes -= sizeBytes + operationBytes
+		c.loadBytes -= loadBytes
 		hasOther := slices.ContainsFunc(p.connections, (*connection).isOpen)
 		p.mutex.Unlock()
 		if c.err == nil || !hasOther {

@@ -49,13 +49,13 @@ func (f *File) CountParts() int {
 
 // VisitParts reads f once. It returns [ErrChanged] in place of visiting the last part unless f has its SHA-256.
 func (f *File) VisitParts(ctx context.Context, visit func(Part) error) error {
-	chunk := buffer.Acquire(int(min(f.SizeBytes+1, hashChunkBytes)))
-	defer buffer.Release(chunk)
 	fileHash := sha256.New()
 	for number := 1; number <= f.CountParts() && ctx.Err() == nil; number++ {
 		part, partHash := Part{Number: number, Offset: int64(number-1) * f.getPartBytes()}, md5.New()
 		part.SizeBytes = min(f.getPartBytes(), f.SizeBytes-part.Offset)
-		if count, err := io.CopyBuffer(io.MultiWriter(fileHash, partHash), f.OpenPart(part), chunk); err != nil {
+		chunk := buffer.Acquire(int(min(part.SizeBytes+1, hashChunkBytes)))
+		count, err := io.CopyBuffer(io.MultiWriter(fileHash, partHash), f.OpenPart(part), chunk)
+		if buffer.Release(chunk); err != nil {
 			return err
 		} else if count != part.SizeBytes {
 			return ErrChanged
