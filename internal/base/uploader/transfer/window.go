@@ -1,9 +1,7 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
-	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -13,14 +11,11 @@ const (
 	minWindowBytes     = 256 << 10
 	initialWindowBytes = 16 << 20
 	maxWindowBytes     = 512 << 20
-	// A horizon is a multiple of the shortest time of a part of similar size, within limits. That of a large part is mostly
-	// its own transmission, and that of a small one a round trip.
-	smallHorizonFactor, largeHorizonFactor = 4, 2
-	minSmallHorizon, minLargeHorizon       = time.Second, 4 * time.Second
-	maxHorizon                             = 10 * time.Second
-	minLargePartBytes                      = 1 << 20
-	// Within forgettingPeriod a horizon can grow by a factor of about e, so that it follows a link that has become slower.
-	forgettingPeriod = 5 * time.Minute
+	// The horizon is twice the shortest time of a large part, within these limits.
+	minHorizon, maxHorizon = 4 * time.Second, 10 * time.Second
+	minLargePartBytes      = 1 << 20
+	// forgettingParts make the shortest time grow by a factor of about e, so that it follows a link that has become slower.
+	forgettingParts = 200
 )
 
 // A Window limits the bytes in flight to what the link carries within a horizon. That fills a link with a long round trip,
@@ -31,13 +26,8 @@ type Window struct {
 	limitBytes    int64
 	inFlightBytes int64
 	sentBytes     int64
-	horizons      [32]horizonEstimate // by the logarithm of a part's size to base 4
+	horizon       time.Duration
 	queue         []*waiter
-}
-
-type horizonEstimate struct {
-	horizon   time.Duration
-	updatedAt time.Time
 }
 
 type waiter struct {
@@ -46,7 +36,7 @@ type waiter struct {
 }
 
 // NewWindow returns a window that knows nothing of its link.
-func NewWindow() *Window { return &Window{limitBytes: initialWindowBytes} }
+func NewWindow() *Window { return &Window{limitBytes: initialWindowBytes, horizon: maxHorizon} }
 
 // GetLimit returns the present limit in bytes.
 func (w *Window) GetLimit() int64 {
@@ -110,21 +100,16 @@ func (w *Window) release(sizeBytes int64, isSent bool, duration time.Duration, e
 	defer w.admitWaiters()
 	w.inFlightBytes -= sizeBytes
 	if !isSent {
-		if duration > maxHorizon { // The link may fail sooner than it can carry the window.
+		if duration > w.horizon { // The link may fail sooner than it can carry the window.
 			w.limitBytes = max(w.limitBytes/2, minWindowBytes)
 		}
 		return
 	}
-	measured := max(smallHorizonFactor*duration, minSmallHorizon)
-	if sizeBytes >= minLargePartBytes {
-		measured = max(largeHorizonFactor*duration, minLargeHorizon)
+	if w.sentBytes += sizeBytes; sizeBytes >= minLargePartBytes {
+		w.horizon = min(max(min(2*duration, w.horizon+w.horizon/forgettingParts), minHorizon), maxHorizon)
 	}
-	estimate := &w.horizons[bits.Len64(uint64(sizeBytes))/2]
-	growth := 1 + min(time.Since(estimate.updatedAt), time.Hour).Seconds()/forgettingPeriod.Seconds()
-	horizon := min(measured, time.Duration(growth*float64(cmp.Or(estimate.horizon, maxHorizon))), maxHorizon)
-	*estimate, w.sentBytes = horizonEstimate{horizon, time.Now()}, w.sentBytes+sizeBytes
-	sampleBytes := int64(min(float64(w.sentBytes-earlierBytes)*horizon.Seconds()/max(duration.Seconds(), 1e-3), maxWindowBytes))
-	if 2*duration > 3*horizon || sampleBytes > w.limitBytes {
+	sampleBytes := int64(min(float64(w.sentBytes-earlierBytes)*w.horizon.Seconds()/max(duration.Seconds(), 1e-3), maxWindowBytes))
+	if 2*duration > 3*w.horizon || sampleBytes > w.limitBytes {
 		w.limitBytes = max(min(sampleBytes, w.limitBytes+2*sizeBytes), minWindowBytes) // A small part can coincide with the end of a large one.
 	}
 }
