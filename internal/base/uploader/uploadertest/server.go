@@ -76,13 +76,21 @@ func requireSuccess(t testing.TB, err error) {
 	}
 }
 
+// skipOutsideCI fails the test where .ci/run has installed the servers.
+func skipOutsideCI(t testing.TB, format string, arguments ...any) {
+	if os.Getenv("COURIER_TEST_SERVERS") != "" {
+		t.Fatalf(format, arguments...)
+	}
+	t.Skipf(format, arguments...)
+}
+
 func findProgram(t testing.TB, names ...string) string {
 	for _, name := range names {
 		if path, err := exec.LookPath(name); err == nil {
 			return path
 		}
 	}
-	t.Skipf("%s is not installed", names[0])
+	skipOutsideCI(t, "%s is not installed", names[0])
 	return ""
 }
 
@@ -186,7 +194,7 @@ func WriteKey(t testing.TB, path string) ssh.PublicKey {
 
 // StartOpenSSH runs sshd for each connection, as inetd does. settings are further lines of its configuration.
 func StartOpenSSH(t testing.TB, settings ...string) Server {
-	program, directory := findProgram(t, "sshd", "/usr/sbin/sshd"), t.TempDir()
+	program, directory, needsShell := findProgram(t, "sshd", "/usr/sbin/sshd"), t.TempDir(), len(settings) == 0
 	hostKey, identityPath, configPath := WriteKey(t, filepath.Join(directory, "host")), filepath.Join(directory, "identity"), filepath.Join(directory, "config")
 	requireSuccess(t, os.WriteFile(identityPath+".pub", ssh.MarshalAuthorizedKey(WriteKey(t, identityPath)), 0o600))
 	// Clients prefer this type, of which known_hosts has no key.
@@ -195,7 +203,7 @@ func StartOpenSSH(t testing.TB, settings ...string) Server {
 		"StrictModes no", "PasswordAuthentication no", "PermitUserRC no", "SetEnv HOME="+directory, "Subsystem sftp internal-sftp", "LogLevel QUIET\n")
 	requireSuccess(t, os.WriteFile(configPath, []byte(strings.Join(settings, "\n")), 0o600))
 	if output, err := exec.Command(program, "-t", "-f", configPath).CombinedOutput(); err != nil {
-		t.Skipf("sshd cannot run here: %s", output)
+		skipOutsideCI(t, "sshd cannot run here: %s", output)
 	}
 	account, err := user.Current()
 	requireSuccess(t, err)
@@ -207,12 +215,35 @@ func StartOpenSSH(t testing.TB, settings ...string) Server {
 			_ = command.Run() // It ends with the connection, and the client reports a failure.
 		}
 	})
+	if err := tryLogin(address, account.Username, identityPath, hostKey, needsShell); err != nil {
+		skipOutsideCI(t, "sshd refuses the account %s, which may be locked or have no shell: %v", account.Username, err)
+	}
 	return Server{Address: address, NewRemote: func(t testing.TB, address string) Remote {
 		root, hostsPath := filepath.Join(t.TempDir(), "it's $HOME"), filepath.Join(t.TempDir(), "known_hosts")
 		requireSuccess(t, errors.Join(os.Mkdir(root, 0o700), os.WriteFile(hostsPath, []byte(knownhosts.Line([]string{address}, hostKey)+"\r\n"), 0o600)))
 		settings := config.Upload{URL: "sftp://" + account.Username + "@" + address + root, IdentityFile: identityPath, KnownHostsFile: hostsPath}
 		return Remote{Settings: settings, Directory: root, ReadFiles: func() map[string]string { return readTree(t, root) }}
 	}}
+}
+
+func tryLogin(address, user, identityPath string, hostKey ssh.PublicKey, needsShell bool) error {
+	identity, err := os.ReadFile(identityPath)
+	signer, parseErr := ssh.ParsePrivateKey(identity)
+	if err := errors.Join(err, parseErr); err != nil {
+		return err
+	}
+	client, err := ssh.Dial("tcp", address, &ssh.ClientConfig{
+		User: user, Auth: []ssh.AuthMethod{ssh.PublicKeys(signer)}, HostKeyCallback: ssh.FixedHostKey(hostKey), HostKeyAlgorithms: []string{hostKey.Type()},
+	})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	session, err := client.NewSession()
+	if err != nil || !needsShell {
+		return err
+	}
+	return session.Run("sha256sum /dev/null")
 }
 
 func readTree(t testing.TB, root string) map[string]string {
