@@ -52,6 +52,7 @@ SUITES = {
     + list_families(None, "govan weather funnel acklag chain route-change"),
     "planned": list_families("planned_fleets.py", " ".join("planned-" + name for name in FIELD_NAMES.split() if name != "mass-dropout"))
     + list_families(None, "timetable satellites"),
+    "errands": list_families("field_fleets.py", "station-errands"),
 }
 
 
