@@ -32,7 +32,7 @@ func newCompareCommand() *cobra.Command {
 Print a table, say whether the fleet meets the deadline, and write one self-contained HTML
 report. For the first policy, also name the bottleneck, the station that limits the
 fleet, the disk that each role needs, and what a depot, a gateway or advised stays would
-gain at the busiest sites. --deadline 0 omits the search for sustained loads.
+gain at its main sites. --deadline 0 omits the search for sustained loads.
 
 With --seeds, simulate only the first policy, on each fleet description with each seed,
 and print how each fleet differs from the first. No report is written.

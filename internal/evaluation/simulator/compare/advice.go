@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxSiteCount limits the sites with a node, and those without, that are tried. The busiest are chosen.
+	// maxSiteCount limits the sites with a node, and those without, that are tried.
 	maxSiteCount = 4
 	// The equipment that is tried at a site.
 	uplinkMbitPerSecond, localMbitPerSecond = 100, 1000
@@ -28,8 +28,8 @@ type SiteGains struct {
 	Depot, Gateway, Stays *Outcome
 }
 
-// startAdvice runs, in group, each change of each site.
-func (r Runner) startAdvice(ctx context.Context, group *errgroup.Group, s *scenario.Scenario, policyName string) (sites []*SiteGains) {
+// startAdvice runs, in group, each change of each site. limitingStation is "" in a fleet with one station.
+func (r Runner) startAdvice(ctx context.Context, group *errgroup.Group, s *scenario.Scenario, policyName, limitingStation string) (sites []*SiteGains) {
 	startRun := func(outcome **Outcome, runner Runner, changed *scenario.Scenario) {
 		group.Go(func() (err error) {
 			*outcome, err = runner.RunPolicy(ctx, changed, policyName)
@@ -43,7 +43,8 @@ func (r Runner) startAdvice(ctx context.Context, group *errgroup.Group, s *scena
 	staying := r
 	staying.StayShare = stayShare
 	triesStays := r.StayShare+r.BlindStayShare == 0 && slices.ContainsFunc(s.Nodes, scenario.Node.IsVehicle)
-	for _, index := range listBusiestNodes(s) {
+	nodes, openSites := selectSites(s, limitingStation)
+	for _, index := range nodes {
 		node := s.Nodes[index]
 		gains := addSite(node.Name)
 		if staying.StaySite = node.Name; triesStays {
@@ -53,7 +54,7 @@ func (r Runner) startAdvice(ctx context.Context, group *errgroup.Group, s *scena
 			startRun(&gains.Gateway, r, addGatewayAtNode(s, index))
 		}
 	}
-	for _, site := range listBusiestOpenSites(s) {
+	for _, site := range openSites {
 		gains := addSite(site)
 		startRun(&gains.Depot, r, addRelayAtSite(s, site, fleet.KindDepot))
 		startRun(&gains.Gateway, r, addRelayAtSite(s, site, fleet.KindGateway))
@@ -64,30 +65,47 @@ func (r Runner) startAdvice(ctx context.Context, group *errgroup.Group, s *scena
 	return sites
 }
 
-// selectBusiest returns up to maxSiteCount keys of counts, the one with the highest count first.
-func selectBusiest[K cmp.Ordered](counts map[K]int) []K {
-	keys := slices.SortedFunc(maps.Keys(counts), func(a, b K) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
+// callCounts has the calls at a site: those of the limiting station's vehicles, and all.
+type callCounts [2]int
+
+// selectBusiest returns up to maxSiteCount keys of counts, the one with the highest counts first.
+func selectBusiest[K cmp.Ordered](counts map[K]callCounts) []K {
+	keys := slices.SortedFunc(maps.Keys(counts), func(a, b K) int {
+		return cmp.Or(counts[b][0]-counts[a][0], counts[b][1]-counts[a][1], cmp.Compare(a, b))
+	})
 	return keys[:min(len(keys), maxSiteCount)]
 }
 
-func listBusiestNodes(s *scenario.Scenario) []int {
-	callCounts := map[int]int{}
-	for _, c := range s.Contacts {
-		for end, node := range c.Pair() {
-			if s.Nodes[node].IsFixed() && !s.Nodes[c.Pair()[1-end]].IsFixed() {
-				callCounts[node]++
+// selectSites returns the fixed nodes and the sites without a node that are tried: limitingStation, the sites on the routes
+// of its vehicles, and then the busiest. In a large fleet, a change elsewhere leaves the slowest bytes as they are.
+func selectSites(s *scenario.Scenario, limitingStation string) (nodes []int, openSites []string) {
+	nodeCounts, siteCounts, servingCounts := map[int]callCounts{}, map[string]callCounts{}, make([]int, len(s.Nodes))
+	visitCalls := func(handleCall func(node, vehicle int)) {
+		for _, c := range s.Contacts {
+			for end, node := range c.Pair() {
+				if vehicle := c.Pair()[1-end]; s.Nodes[node].IsFixed() && !s.Nodes[vehicle].IsFixed() {
+					handleCall(node, vehicle)
+				}
 			}
 		}
 	}
-	return selectBusiest(callCounts)
-}
-
-func listBusiestOpenSites(s *scenario.Scenario) []string {
-	callCounts := map[string]int{}
-	for _, stop := range s.Stops {
-		callCounts[stop.Site]++
+	station := slices.IndexFunc(s.Nodes, func(n scenario.Node) bool { return n.Name == limitingStation })
+	visitCalls(func(node, vehicle int) {
+		if node == station {
+			servingCounts[vehicle] = 1
+		}
+	})
+	addCall := func(counts callCounts, vehicle int) callCounts {
+		return callCounts{counts[0] + servingCounts[vehicle], counts[1] + 1}
 	}
-	return selectBusiest(callCounts)
+	visitCalls(func(node, vehicle int) { nodeCounts[node] = addCall(nodeCounts[node], vehicle) })
+	for _, stop := range s.Stops {
+		siteCounts[stop.Site] = addCall(siteCounts[stop.Site], stop.Node)
+	}
+	if station >= 0 {
+		nodeCounts[station] = callCounts{len(s.Contacts) + 1}
+	}
+	return selectBusiest(nodeCounts), selectBusiest(siteCounts)
 }
 
 // addRelay returns a copy of s with another relay of kind, and its index. A gateway gets its uplink.
@@ -158,13 +176,50 @@ func (z *Sizing) BuildSiteTable() [][]string {
 	return rows
 }
 
-// DescribeLimitingStation names the station with the most bytes among the slowest 1%. It returns "" for a fleet with one station.
+// findLimitingStation returns the station with the most bytes among the slowest 1%, or the zero value in a fleet with one station.
+func (z *Sizing) findLimitingStation() simulator.StationResult {
+	if len(z.unchanged.Stations) < 2 {
+		return simulator.StationResult{}
+	}
+	return slices.MaxFunc(z.unchanged.Stations, func(a, b simulator.StationResult) int { return cmp.Compare(a.TailShare, b.TailShare) })
+}
+
+// DescribeLimitingStation returns "" for a fleet with one station.
 func (z *Sizing) DescribeLimitingStation() string {
-	stations := z.unchanged.Stations
-	if len(stations) < 2 {
+	worst := z.findLimitingStation()
+	if worst.Name == "" {
 		return ""
 	}
-	worst := slices.MaxFunc(stations, func(a, b simulator.StationResult) int { return cmp.Compare(a.TailShare, b.TailShare) })
 	return fmt.Sprintf("The station that limits the fleet is %s: it offers %.0f%% of all bytes and %.0f%% of the slowest 1%%, and its own byte_p99 is %s.",
 		worst.Name, 100*float64(worst.OfferedBytes)/float64(max(z.unchanged.OfferedBytes, 1)), 100*worst.TailShare, worst.ByteP99)
+}
+
+// Advice is the JSON form of [Sizing.DescribeLimitingStation] and [Sizing.BuildSiteTable].
+type Advice struct {
+	LimitingStation string `json:"limiting_station,omitempty"`
+	// ByteP99 is that of the unchanged fleet, with small files merged as for the sites.
+	ByteP99 scenario.Latency `json:"byte_p99_s"`
+	Sites   []SiteAdvice     `json:"sites"`
+}
+
+// SiteAdvice has the byte_p99 with each change that applies to a site.
+type SiteAdvice struct {
+	Site    string            `json:"site"`
+	Depot   *scenario.Latency `json:"depot_byte_p99_s,omitempty"`
+	Gateway *scenario.Latency `json:"gateway_byte_p99_s,omitempty"`
+	Stays   *scenario.Latency `json:"stays_byte_p99_s,omitempty"`
+}
+
+func (z *Sizing) buildAdvice() *Advice {
+	getLatency := func(o *Outcome) *scenario.Latency {
+		if o == nil {
+			return nil
+		}
+		return &o.ByteP99
+	}
+	advice := &Advice{LimitingStation: z.findLimitingStation().Name, ByteP99: z.unchanged.ByteP99, Sites: []SiteAdvice{}}
+	for _, gains := range z.sites {
+		advice.Sites = append(advice.Sites, SiteAdvice{gains.Site, getLatency(gains.Depot), getLatency(gains.Gateway), getLatency(gains.Stays)})
+	}
+	return advice
 }

@@ -51,3 +51,28 @@ func TestAdviceNamesTheLimitingStationAndWhatEachSiteGains(t *testing.T) {
 		}
 	}
 }
+
+func TestAdviceTriesTheLimitingStationAmongBusierOnes(t *testing.T) {
+	b, busyNames := scenariotest.NewBuilder(), []string{"north", "east", "south", "west"}
+	for start := 0.0; start < 40_000; start += 2000 {
+		for index, name := range busyNames {
+			b.AddContact(start+100*float64(index), 50, name, "carrier")
+		}
+		b.AddContact(start+1500, 200, "carrier", "base")
+	}
+	s := b.AddFile(0, 1).AddFile(0, 1).AddContact(30_000, 50, "station", "van").AddContact(31_000, 50, "van", "base").Build()
+	for index := range s.Nodes {
+		if slices.Contains(busyNames, s.Nodes[index].Name) {
+			s.Nodes[index].Role, s.Files[1].Station = scenario.RoleStation, index
+		}
+	}
+	s.Sort()
+	comparison, err := compare.Runner{}.ComparePolicies(t.Context(), s, []string{"utility"}, 1, func(*compare.Outcome) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	advice := comparison.Outcomes[0].Advice
+	if first := advice.Sites[0]; advice.LimitingStation != "station" || first.Site != "station" || *first.Gateway > advice.ByteP99/10 || first.Depot != nil {
+		t.Errorf("the advice is %+v, expected a gateway at the station with one call to save nine tenths of byte_p99", advice)
+	}
+}

@@ -51,9 +51,6 @@ func (r Runner) ComparePolicies(ctx context.Context, s *scenario.Scenario, polic
 			return nil
 		})
 	}
-	if bounds[policyNames[0]] == nil {
-		c.Sizing = r.startSizing(ctx, group, reduced, policyNames[0])
-	}
 	group.Go(func() (err error) {
 		c.boundLatencies, err = awaitBound(ctx, func() (latencies []scenario.Latency) {
 			b := bound.New(s.ConvertToPayloads().Scenario)
@@ -64,5 +61,14 @@ func (r Runner) ComparePolicies(ctx context.Context, s *scenario.Scenario, polic
 		})
 		return cmp.Or(err, ctx.Err())
 	})
-	return c, group.Wait()
+	if bounds[policyNames[0]] == nil {
+		c.Sizing = r.startSizing(ctx, group, reduced, policyNames[0])
+	}
+	if err := group.Wait(); err != nil {
+		return c, err
+	}
+	if c.Sizing != nil {
+		c.Outcomes[0].Advice = c.Sizing.buildAdvice()
+	}
+	return c, nil
 }

@@ -46,6 +46,8 @@ type Outcome struct {
 	*simulator.Result
 	// SustainedLoad is nil unless it was measured.
 	SustainedLoad *float64 `json:"sustained_load,omitempty"`
+	// Advice is set only in the first outcome of a [Comparison].
+	Advice *Advice `json:"advice,omitempty"`
 }
 
 // Name returns Policy without parameters.

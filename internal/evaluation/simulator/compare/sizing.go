@@ -71,14 +71,21 @@ func (r Runner) startSizing(ctx context.Context, group *errgroup.Group, s *scena
 			return err
 		})
 	}
-	startRun(&z.unchanged, 1)
+	unchangedDone := make(chan struct{})
+	group.Go(func() (err error) {
+		defer close(unchangedDone)
+		z.unchanged, err = r.RunPolicy(ctx, s, policyName)
+		return err
+	})
 	startRun(&z.allDoubled, 2, resources...)
 	disks := slices.DeleteFunc(slices.Clone(resources), func(r resource) bool { return r.diskRole == "" })
 	startRun(&z.unlimitedDisks, 1000, disks...)
 	for index := range resources {
 		startRun(&z.doubled[index], 2, resources[index])
 	}
-	z.sites = r.startAdvice(ctx, group, s, policyName)
+	if <-unchangedDone; z.unchanged != nil {
+		z.sites = r.startAdvice(ctx, group, s, policyName, z.findLimitingStation().Name)
+	}
 	return z
 }
 
