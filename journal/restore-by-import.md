@@ -48,4 +48,4 @@ A waiting file takes space in `staging/` and on relays, where an unconfirmed one
 If such files fill the relays, their successors pass slowly (2 of 1,200 simulated histories) or not at all, until the operator accepts the versions.
 
 A base that had lost its whole history imported 1,000,000 rows in 18 s over loopback on tmpfs, on a loaded machine. The export was 40 MB.
-The station's peak RSS was 247 MiB. The base's was 652 MiB, because it decoded every chunk at once; it now decodes one at a time.
+The peak RSS was 231 MiB at the station and 188 MiB at the base, or 652 MiB while that decoded every chunk at once.

@@ -51,7 +51,8 @@ func (t *trial) drainFleet(stationTasks ...func(*machine)) bool {
 		hasAnswered := t.recordFleet()
 		t.recordReadback()
 		outstanding := t.history.ListOutstanding()
-		if len(outstanding) == 0 && hasAnswered || round == maxRoundCount {
+		awaitsOperator := t.history.HasWarning(t.base.Name, "version_unconfirmed")
+		if len(outstanding) == 0 && hasAnswered && !awaitsOperator || round == maxRoundCount {
 			if !hasAnswered {
 				t.recordEvent(rules.FailureEvent{Description: "a node does not list its files, although the faults have ended"})
 			}

@@ -69,7 +69,7 @@ func (c *checker) addDelivery(file *fileState, e AppearanceEvent) {
 func (c *checker) findRepeatExemption(file *fileState) Exemption {
 	// An ack names only an ID, so a base that has lost the file's hash cannot compare a second ID with it.
 	isForgotten := len(file.deliveries) > 0 && file.deliveries[len(file.deliveries)-1].isForgotten
-	if isForgotten && (file.wasRaised || file.countExpiries() > 0 || c.hasStationLostStore(file)) {
+	if isForgotten && (file.wasRaised && c.mayLackRow(file) || file.countExpiries() > 0 || c.hasStationLostStore(file)) {
 		return exemptionForgottenRepeat
 	}
 	// The base has the hash, but no node can say that no other version came in between.

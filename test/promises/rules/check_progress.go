@@ -151,7 +151,12 @@ func (c *checker) canHaveLostIncrement(file *fileState) bool {
 
 // findHookExemption excuses a delivery that a restored base knows only by its ack, and then warns of, or not at all.
 func (c *checker) findHookExemption(file *fileState) Exemption {
-	return exemptionForgottenHook.grantIf(file.isUnrecorded && (file.isAckLost || c.hasBaseWarning("history_incomplete")))
+	return exemptionForgottenHook.grantIf(c.mayLackRow(file) && file.isUnrecorded && (file.isAckLost || c.hasBaseWarning("history_incomplete")))
+}
+
+// mayLackRow reports whether a restored base may have no entry for a delivery of file although its station is asked for the row.
+func (c *checker) mayLackRow(file *fileState) bool {
+	return c.hasStationLostStore(file) || c.hasAbandonedStation || c.hasRunRelease || c.acceptanceIndex != 0 || file.countExpiries() > 0
 }
 
 func (c *checker) hasBaseWarning(code string) bool {
@@ -220,7 +225,7 @@ func (c *checker) checkPaths(v *Verdict) {
 		}
 		if path.occupant != nil {
 			exemption := cmp.Or(
-				c.findHookExemption(path.occupant), exemptionForgottenID.grantIf(path.occupant.hasPathByUnrecordedID()),
+				c.findHookExemption(path.occupant), exemptionForgottenID.grantIf(c.mayLackRow(path.occupant) && path.occupant.hasPathByUnrecordedID()),
 				c.findAcceptanceExemption(path.occupant),
 			)
 			v.checkRuleUnless(exemption, ruleHookRuns, path.hookSHA256 == path.occupant.SHA256,

@@ -192,14 +192,14 @@ type checker struct {
 	offerCounts map[string]int        // by SHA-256
 	pushes      map[string]*pushState // by SHA-256
 	// prefixes were in growing/, and are not known to be kept yet. abandoned are in versions/.
-	prefixes, abandoned []*growthState
-	lostPrefixes        []*growthState // the prefixes before each [FaultDiskLoss]
-	exposures           []exposure
-	hasAbandonedStation bool
-	diskLossIndex       int // the latest [FaultDiskLoss]
-	acceptanceIndex     int // the latest [ConfirmationEvent] with AcceptsVersions
-	isRecovered         bool
-	isCleanedUp         bool
+	prefixes, abandoned                []*growthState
+	lostPrefixes                       []*growthState // the prefixes before each [FaultDiskLoss]
+	exposures                          []exposure
+	hasAbandonedStation, hasRunRelease bool
+	diskLossIndex                      int // the latest [FaultDiskLoss]
+	acceptanceIndex                    int // the latest [ConfirmationEvent] with AcceptsVersions
+	isRecovered                        bool
+	isCleanedUp                        bool
 }
 
 func newChecker() *checker {
@@ -328,7 +328,7 @@ func (e ListingEvent) applyTo(c *checker) {
 			id.lacksBasis = id.lacksBasis || e.Role == RoleBase && (c.isUnresolvedReference(line) || line.ReplacementID != "")
 		}
 	}
-	if !e.RunsRelease {
+	if c.hasRunRelease = c.hasRunRelease || e.RunsRelease; !e.RunsRelease {
 		c.checkRows(e)
 	}
 	c.Counts[formatRuleCount(ruleService)]++

@@ -77,7 +77,8 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	awaitsConfirmation := ListingEvent{Node: RoleBase, Role: RoleBase, WarningCodes: []string{"version_unconfirmed"}}
 	acceptsVersions, forgottenSuccessor := ConfirmationEvent{AcceptsVersions: true}, eventList{accepted, second, secondAccepted, newDelivery(second), restored}
 	writtenAfterLoss := eventList{newFault(RoleBase, FaultDiskLoss), newAppearance(first, false, 8), newHook(first), RecoveryEvent{IsFinished: true}}
-	backlogLost := eventList{accepted, newAppearance(first, false, 7), newFault(RoleBase, FaultDiskLoss)}
+	hookWithoutFile, stationGone := HookEvent{Station: "north", Path: first.Path, StatedSHA256: first.SHA256}, newFault("north", FaultAbandon)
+	backlogLost := eventList{accepted, newAppearance(first, false, 7), newFault(RoleBase, FaultDiskLoss), hookWithoutFile}
 	recovered, hadSpace := RecoveryEvent{[]string{"1"}, true, 0}, ListingEvent{Node: "north", Role: RoleStation, QuotaBytes: LargeQuotaBytes}
 	lateUpload := HookEvent{Station: "north", Path: "1_a", StatedSHA256: first.SHA256, ActualSHA256: first.SHA256}
 	revertAcked := eventList{reverted, newSend(reverted, "3"), listBase(newLine(reverted, "3", StateDelivered))}
@@ -259,7 +260,8 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 
 		"restored base gives the path to an older version": {[]Event{accepted, second, secondAccepted, newDelivery(second), restored, delivered}, []Rule{ruleOrder, ruleNewest}},
 		"restored base drops a reverted version":           {[]Event{accepted, delivered, second, secondAccepted, newDelivery(second), restored, revertAcked}, []Rule{ruleNewest}},
-		"no hook for a file that is known only by its ID":  {[]Event{accepted, newAppearance(first, false, 1), restored}, nil},
+		"no hook for a file that is known only by its ID":  {[]Event{accepted, newAppearance(first, false, 1), restored, stationGone}, nil},
+		"no hook for a file whose station has the row":     {[]Event{accepted, newAppearance(first, false, 1), restored}, []Rule{ruleHookRuns, ruleHookRuns}},
 		"no hook for a forgotten file that is recorded":    {[]Event{accepted, newAppearance(first, false, 1), restored, acked}, []Rule{ruleHookRuns, ruleHookRuns}},
 
 		"lost backlog returns":              {[]Event{backlogLost, recovered, delivered}, nil},
@@ -279,10 +281,10 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"inquiry for a revert loses a piece": {[]Event{second, reverted, inquired, pieceDropped}, []Rule{rulePiece}},
 		"unreplaced inquiry loses a piece":   {[]Event{kept, pieceDropped, inquiredWithSpace, newDelivery(kept)}, []Rule{rulePiece}},
 
-		"forgotten delivery into versions/ excuses no other hook": {[]Event{secondWithoutHook, newAppearance(first, true, 2), FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 2}}, []Rule{ruleHookRuns, ruleHookRuns}},
+		"forgotten delivery into versions/ excuses no other hook": {[]Event{secondWithoutHook, newAppearance(first, true, 2), FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 2}, stationGone}, []Rule{ruleHookRuns, ruleHookRuns}},
 
-		"second restore loses the returned ack": {[]Event{accepted, newAppearance(first, false, 1), restored, ackReturned, FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 4}}, nil},
-		"second restore keeps the returned ack": {[]Event{accepted, newAppearance(first, false, 1), restored, ackReturned, FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 5}}, []Rule{ruleHookRuns}},
+		"second restore loses the returned ack": {[]Event{accepted, newAppearance(first, false, 1), restored, ackReturned, FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 4}, stationGone}, nil},
+		"second restore keeps the returned ack": {[]Event{accepted, newAppearance(first, false, 1), restored, ackReturned, FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 5}, stationGone}, []Rule{ruleHookRuns}},
 
 		"push is damaged on its relay":        {[]Event{listStation(), newPush("p"), flipPush("r1"), ContactDoneEvent{late, "r1"}, baseWiped}, nil},
 		"relay was damaged before the push":   {[]Event{flipPush("r1"), listStation(), newPush("p"), ContactDoneEvent{late, "r1"}, baseWiped}, []Rule{rulePushArrives}},
