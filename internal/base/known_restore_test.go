@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"courier/internal/api"
 	"courier/internal/base"
 	"courier/internal/config"
 	"courier/internal/fleet"
@@ -37,8 +38,7 @@ func TestLastCopyOfAFileSurvivesANearlyFullNewOutputDisk(t *testing.T) {
 	})
 }
 
-func TestResendAfterAnExpiredSuccessorTakesItsPathAtARestoredBase(t *testing.T) {
-	knownbug.Expect(t, "H2", `table has ""`)
+func TestResendAfterAnExpiredSuccessorWaitsForTheOperatorAtARestoredBase(t *testing.T) {
 	runRestoreTest(t, func(x restoreFleet) {
 		x.base.SetDeliveryHook(func(map[string]string) error { return errors.New("the uplink is down") })
 		restore := x.backUpNode(x.base)
@@ -54,6 +54,11 @@ func TestResendAfterAnExpiredSuccessorTakesItsPathAtARestoredBase(t *testing.T) 
 			x.slow.Visit(x.base, x.station, x.base)
 			time.Sleep(2 * time.Second)
 		}
+		if x.base.FindWarning("version_unconfirmed") == "" {
+			x.Error("the warning version_unconfirmed is missing")
+		}
+		x.confirmBase(api.Confirmation{AcceptsVersions: true})
+		time.Sleep(2 * time.Second)
 		x.expectOutput("table", "1")
 	})
 }
