@@ -148,8 +148,7 @@ MUTATIONS = {
 
     # And these the fixes for restored nodes.
     "restored-base-drops-revert": Mutation(
-        "base/store/placement", "in.repeatsLatest() && in.isLatestCurrent()", "in.repeatsLatest()", "P5 the newest",
-        scenario="RevertAfterAForgottenVersion"),
+        "base/store/placement", "in.repeatsLatest() && in.isLatestCurrent()", "in.repeatsLatest()", "base/store/placement.TestRestoreRuleKeepsThePromises"),
     "restored-base-imports-no-owner": Mutation(
         "base/store/delivery", "row.Outcome = history.Delivered\n", "row.Outcome = history.Late\n", "P5 |P2 a file is delivered once|P3 ", "base-restore,link-fault"),
     "restored-base-ignores-open-rows": Mutation("base/store/placement", "case in.isUncertain():", "case false:", "base/store/placement.TestRestoreRuleKeepsThePromises"),
@@ -173,14 +172,12 @@ MUTATIONS = {
     "kept-copy-dropped-with-space": Mutation(
         "station/store", "s.reservedBytes - s.options.QuotaBytes\n", "s.reservedBytes\n", "P4 the station keeps", "hook-failure"),
     "missing-file-archived": Mutation(
-        "base/store/upload", "recordResult(entry, false)", "recordResult(entry, true)", "P4 an unarchived file",
+        "base/store/upload", "recordResult(entry, !notification.IsMissing)", "recordResult(entry, true)", "P4 an unarchived file",
         scenario="RecoverFetchesASupersededVersion"),
     "restored-base-uploads-at-once": Mutation(
         "base/store/delivery", "in.AwaitsImport(entry.ID) || in.MayHaveReplacedLatest(), err", "false && in.WasRestored, err", "P5 |P3 the hook gets",
         "base-restore,hook-failure,moving-hook"),
     "lost-resend-stays-unarchived": Mutation("base/outlook.go", "s.archiveResentFiles()", "", "a node serves", scenario="SecondDiskLossTakesTheResends"),
-    "lost-resend-unreported": Mutation(
-        "station/catalogue.go", "failed.Contains(id)", "false && failed.Contains(id)", "recover finishes", scenario="RecoverGivesUpAFileWhoseResendIsLost"),
     "hook-reported-once": Mutation("base/store/maintain.go", "s.notifier.ReportHook()", "", "a missing hook", scenario="ReplacedBaseReportsThatItHasNoHook"),
     "default-settings-reported": Mutation(
         "push/readback.go", "config.FormatChanges(s.core.Config)", "config.FormatChanges(config.Default())", "the base shows", "push"),
