@@ -35,3 +35,5 @@ hook has left. Announced as current, a stub would replace the good upload at the
 Neither run could archive anything, so the station's copy and the need for `recover` would remain. The catalogue cannot help, because its entries have no hash.
 
 `TestRestoredBaseRunsTheHookForAnUnrecordedDelivery` shows the bug, and is expected to fail.
+
+**Since the [import](../restore-by-import.md).** The hook now runs for each unarchived row. The tests above are no longer expected to fail.

@@ -48,3 +48,5 @@ That tester's first script fails without the rule too. A recorded version that i
 The history's index finds content only by path, time and hash together. If that lookup fails, the base now scans the history for a version of the path with the file's hash, or with that file as its stub.
 A new index was not worth a change of the tables' format for this rare case. The scan runs only at a restored base, once for each delivery that finds an unknown file in its way, and delays other deliveries for that time.
 A user who has put an old version back on purpose finds it in `versions/`. `TestRestoredBaseReplacesAnOlderDeliveryThatHasLostItsTime` fails without the fix.
+
+**Since the [import](../restore-by-import.md).** The rows show which paths can have a forgotten delivery. The tests above are no longer expected to fail.

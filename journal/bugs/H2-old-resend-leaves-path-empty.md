@@ -42,3 +42,5 @@ An old version can have the path until its pending successor arrives. If both th
 `TestOldResendTakesThePathUntilANewerVersionArrives` and `TestOldResendAtARestoredBaseIsJudgedByItsOriginal` fail without the fix. The row "resend of an
 old version" of `TestEveryDecision` asserted the bug, and is replaced by four rows. The cases are `moved_station_resends_as_old`,
 `expired_successor_empties_path`, `moved_station_resend_leaves_path_empty` and `resend_after_expired_successor_leaves_path_empty`.
+
+**Since the [import](../restore-by-import.md).** A resend that may not be the newest version now waits, with a warning. The tests above are no longer expected to fail.

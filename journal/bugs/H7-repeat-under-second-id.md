@@ -19,3 +19,5 @@ three rows of `TestEveryDecision` change one letter.
 | After `confirm`, or from a disk image | No surviving node has a record of the first delivery. |
 
 `TestRestoredBaseDoesNotRepeatAMovedFileUnderASecondID` shows the second, and is expected to fail.
+
+**Since the [import](../restore-by-import.md).** The row of the first delivery has its hash. The tests above are no longer expected to fail.

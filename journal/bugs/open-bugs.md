@@ -62,21 +62,16 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | --- | --- | --- | --- |
 | An older lost version is sent again | C12 | `TestRepairOfAnOlderVersionLeavesTheNewestInPlace` | [C12-lost-version-grown-source](C12-lost-version-grown-source.md) |
 | Both ends were restored: a revert | H8 | `TestInquiryIsNoDuplicateIfTheAckOfAForgottenVersionIsLost`, `content/revert_of_released_station_is_dropped` | [H8-revert-taken-for-duplicate](H8-revert-taken-for-duplicate.md) |
-| Both ends were restored: a resend | H2 | `TestResendTakesItsPathAfterARestoreOfBothEnds` | [H2-old-resend-leaves-path-empty](H2-old-resend-leaves-path-empty.md) |
 | A station returns to an earlier store | H10 | `TestVersionOfAReturnedStoreTakesThePathIfItsRunEndsUnordered`, `TestLateFileOfAnInterimStoreLeavesThePathToTheReturnedStore` | [returned-store-loses-path](returned-store-loses-path.md) |
 | It loses its store after a `send` of a watched path | C7 | `TestCorrectionOutlastsTheLossOfTheStationStore` | [C7-correction-reverted](C7-correction-reverted.md) |
 | A non-empty stub of a killed run |  | `TestNonEmptyStubOfAKilledRunBlocksNoVersion` | [stub-blocks-later-versions](stub-blocks-later-versions.md) |
 | A stub is newer than the backup |  | `TestStubThatIsNewerThanTheBackupBlocksNoVersion` | [restored-base-forgets-stubs](restored-base-forgets-stubs.md) |
 | A resend follows an expired directory | H2 | `uplink/resend_after_expired_directory_leaves_path_empty` | [resend-of-displaced-file](resend-of-displaced-file.md) |
-| Or an expired successor, at a restored base | H2 | `TestResendAfterAnExpiredSuccessorTakesItsPathAtARestoredBase` | [H2-old-resend-leaves-path-empty](H2-old-resend-leaves-path-empty.md) |
 
 ## A file arrives twice, or a user's file is moved
 
 | When | ID | Test | Journal |
 | --- | --- | --- | --- |
-| A restored base repeats a file | H7 | `TestRestoredBaseDoesNotRepeatAMovedFileUnderASecondID` | [H7-repeat-under-second-id](H7-repeat-under-second-id.md) |
-| It moves a user's new file | H11 | `TestForeignFileAtANewPathSurvivesARestoreThatLostDeliveries` | [H11-foreign-files-after-restore](H11-foreign-files-after-restore.md) |
-| Its confirmation moves an edited file | H11 | `TestConfirmedVersionLeavesAnEditedFileAtARestoredBase` | [confirmation-displaces-edited-file](confirmation-displaces-edited-file.md) |
 | A watched archive was copied back | H8 | `TestArchiveThatWasCopiedBackIsNotDeliveredAgain` | [H8-revert-taken-for-duplicate](H8-revert-taken-for-duplicate.md) |
 | A log pauses | H12 | `TestPausedLogIsNotDeliveredAsFinished` | [H12-unfinished-files](H12-unfinished-files.md) |
 | It is delivered unfinished and then finished | H9 | `TestFinishedVersionDoesNotRepeatTheBytesOfAnUnfinishedOne` | [C10-C13-H9-limits-of-watching](C10-C13-H9-limits-of-watching.md) |
@@ -85,9 +80,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 
 | When | ID | Test | Journal |
 | --- | --- | --- | --- |
-| A delivery is known only by its ack | B11 | `TestRestoredBaseRunsTheHookForAnUnrecordedDelivery` | [B11-hook-for-unrecorded-delivery](B11-hook-for-unrecorded-delivery.md) |
 | A crash after a long outage | B4 | `TestRunThatACrashInterruptsAfterALongOutageIsRepeated` | [shutdown-after-failed-hook-run](shutdown-after-failed-hook-run.md) |
-| A restore on a nearly full disk |  | `TestFileThatWasPendingAtARestoreIsArchivedOnANearlyFullDisk` | [restored-base-loses-pending-upload](restored-base-loses-pending-upload.md) |
 | An uploader detaches | B2 | `TestDetachedUploaderEndsWithACanceledRun` | [B2-orphaned-hook](B2-orphaned-hook.md) |
 
 ## A request is lost, or cannot be cancelled
@@ -182,5 +175,4 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 ## Limits of these tests
 
 - `TestRelayedDeltaSurvivesAFleetExpiryAtAnUninformedBase` publishes the expiry itself, so it would miss a fix inside the command.
-- `TestResendTakesItsPathAfterARestoreOfBothEnds` has the input of a row of `TestOldResendAtARestoredBaseIsJudgedByItsOriginal`, which expects the opposite. The base cannot
-  tell whether the forgotten file had this path. `TestBackupAcceptsANewBaseWhoseStoreDiskWasFull` likewise has the files of `TestBackupRefusesTheStoreUnderAMountPoint`. A fix of either needs more evidence.
+- `TestBackupAcceptsANewBaseWhoseStoreDiskWasFull` has the files of `TestBackupRefusesTheStoreUnderAMountPoint`, which expects the opposite. A fix needs more evidence.

@@ -19,3 +19,5 @@ Seven of the ten repeats in 91303 were no resends: a station that had lost its s
 
 Another tester, a model, found the bug independently (`restored_base_never_uploads_moved_file_as_current` and `restored_base_archives_stubbed_backlog_as_not_current`).
 The second script made me notice that a stub without a kept copy was still archived without a run as current. It now stays unarchived, so `recover` fetches it (`TestStubWithoutAnUploadAsCurrentIsNotArchived`).
+
+**Since the [import](../restore-by-import.md).** The hook now waits, so no file needs a second run. The tests above are no longer expected to fail.

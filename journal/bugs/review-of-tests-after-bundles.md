@@ -66,6 +66,6 @@ All were on a busy 32-core VM.
 | With bundles, from 7300000 | 3a15df2c | repaired | 2,000 of 2,000 |
 | Simulation, from 7400000 | c4a3f551 | repaired | 1,500 of 1,500 |
 
-**Seed 7200378 is an open bug: `recover` never finishes.** The base loses its disk twice and is restored twice, the station is restored, and the hook moves files away.
+**In seed 7200378, `recover` never finished** ([since removed](simulation-failures-after-restores.md)). The base loses its disk twice and is restored twice, the station is restored, and the hook moves files away.
 `recover` requests a resend that was unconfirmed and has left `versions/`. The base drops the answer as identical to an earlier delivery, and three requests stay open.
 No rule of delivery or archival is violated. The seed passes without bundles, but its history then differs, so that does not show that bundles are the cause.
