@@ -103,7 +103,7 @@ Without that setting, the advice is to leave. Leaving never loses data.`,
 		},
 	}
 	addNodeDirectoryFlag(command)
-	command.Flags().BoolVar(&shouldWait, "wait", false, "return only when the advice is no longer to stay, which takes at most 10 minutes")
+	command.Flags().BoolVar(&shouldWait, "wait", false, "return only when the advice is no longer to stay, which takes at most 20 minutes")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	return command
 }

@@ -14,7 +14,7 @@ import (
 // knowledge of other vehicles. journal/advised-stays.md has the effect of these values.
 const (
 	// MaxStaySeconds limits one stay, and minStaySeconds is the shortest that is advised.
-	MaxStaySeconds, minStaySeconds = 600, 30
+	MaxStaySeconds, minStaySeconds = 1200, 30
 	maxCreditSeconds               = 3600
 	// signalMemorySeconds is how long a driver who has reported being ready is expected to report it again.
 	signalMemorySeconds = 7 * 24 * 3600

@@ -75,7 +75,7 @@ func TestCreditIsKeptForValuableTransfers(t *testing.T) {
 	vehicle := f.addVehicleWithBudget()
 	var stays []int
 	for _, rank := range []int32{scheduler.NoRank, -12, -12, 0} {
-		stays = append(stays, f.makeStop(vehicle, 1800, rank, true))
+		stays = append(stays, f.makeStop(vehicle, 3*scheduler.MaxStaySeconds, rank, true))
 	}
 	if expected := []int{0, 0, 0, scheduler.MaxStaySeconds}; !slices.Equal(stays, expected) {
 		t.Errorf("stays of %v s, expected %v", stays, expected)
