@@ -37,7 +37,6 @@ and delivered the marker after its upgrade. A station that lost its store betwee
 ## Limits
 
 - While a second set at the same paths arrives, the first marker stands beside members of both. Withdrawing it would need a flag in every member, and a removal that a hook cannot make.
-- A member that went to `versions/` because of a path conflict counts as delivered.
-- A marker that a later one has overtaken gets no `set_completed` event.
-- An empty marker that `send` made up has no source, so only its kept copy can answer a resend.
 - The simulation's random histories have no sets.
+
+[An independent trial](archive-trial.md) removed three further limits, and found two more ways for a marker to come early.

@@ -15,6 +15,7 @@ func TestConfigCheckFindsWhatWouldStopTheNextStart(t *testing.T) {
 	base.MustRun("config", "check")
 	for content, expected := range map[string]string{
 		"\n[[watch]]\ndirectory = 'sds'":              "courier.toml:2: watch[0]: only a station",
+		"[upload]\ngrowing_upload_interval = '1m'":    `courier.toml:2: key "growing_upload_interval" must come before`,
 		"[[watch]]\ndirectory = 'sds'\nquota = '1TB'": `courier.toml:3: key "quota" must come before`,
 		"output_directory = 'unmounted'":              "courier.toml:1: output_directory: ",
 		"delivery_hook = ['./absent']":                "courier.toml:1: delivery_hook: ",

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"courier/internal/fleet"
 	"courier/internal/format/display"
 )
@@ -18,22 +20,26 @@ type DataSet struct {
 	ProblemCount int             `json:"problem_members,omitempty"`
 }
 
-// MissingMember is a member that is expired or source-lost, or delivered and then lost at the base.
+// MissingMember is a member that is expired or source-lost, or delivered and not at its path.
 type MissingMember struct {
 	ID    string          `json:"id"`
 	Path  Path            `json:"path"`
 	State fleet.FileState `json:"state"`
+	// HasPathConflict reports that the base has the member only in its versions directory.
+	HasPathConflict bool `json:"path_conflict,omitempty"`
 }
 
 // FormatProgress returns a text such as "data set: 9 of 12 members delivered; run/b.dat is expired".
 func (s *DataSet) FormatProgress() string {
-	clauses := []string{fmt.Sprintf("data set: %d of %s delivered", s.DeliveredCount, display.FormatCount(s.MemberCount, "member"))}
+	clauses := []string{fmt.Sprintf("data set: %s of %s delivered", humanize.Comma(int64(s.DeliveredCount)), display.FormatCount(s.MemberCount, "member"))}
 	for _, member := range s.Problems {
 		name, state := member.Path.Quote(), string(member.State)
 		if name == "" {
 			name = member.ID
 		}
-		if member.State == fleet.FileDelivered {
+		if member.HasPathConflict {
+			state = "in versions/ after a path conflict"
+		} else if member.State == fleet.FileDelivered {
 			state = "missing at the base"
 		}
 		clauses = append(clauses, name+" is "+state)

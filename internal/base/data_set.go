@@ -14,9 +14,14 @@ import (
 	"courier/internal/storage/history"
 )
 
-// listMissingMembers returns the required files of set that the base does not have: those that are undelivered, and
-// those that it has lost since. A resend stands for its original.
+// listMissingMembers returns the required files of set that keep its marker waiting.
 func (s *Service) listMissingMembers(set dataset.Set) custody.IDSet {
+	return s.listAbsentMembers(set).Union(s.selectUnplacedMembers(set.Required))
+}
+
+// listAbsentMembers returns the required files of set that the base does not have: those that are undelivered, and
+// those that it has lost since. A resend stands for its original.
+func (s *Service) listAbsentMembers(set dataset.Set) custody.IDSet {
 	missing, archival := set.Required.Subtract(s.deliveries.ListDelivered()), s.Node.GetArchival()
 	if !archival.IsRequired && !missing.Intersect(s.Node.ListDelivered()).IsEmpty() && s.countUnrecorded() == 0 {
 		missing = missing.Subtract(s.Node.ListDelivered()) // The operator has accepted the gap in the history.
@@ -60,7 +65,7 @@ func (s *Service) addDataSet(file *api.File, encoded string) {
 	var undelivered *undeliveredList
 	role.AddDataSet(file, set, missing, problems, func(id manifest.FileID) api.MissingMember {
 		if entry, _ := s.history.GetEntry(id); entry != nil { // After an error the ID names it.
-			return api.MissingMember{Path: api.Path(entry.Path), State: fleet.FileDelivered}
+			return api.MissingMember{Path: api.Path(entry.Path), State: fleet.FileDelivered, HasPathConflict: entry.Outcome == history.Conflict}
 		}
 		if undelivered == nil {
 			undelivered = s.readUndelivered(history.Filter{Station: station})

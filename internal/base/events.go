@@ -49,10 +49,37 @@ func (s *Service) getEventSets() (sets events.Sets) {
 
 // visitDeliveries implements [events.Options.VisitDelivered].
 func (s *Service) visitDeliveries(ids custody.IDSet, visit func(id manifest.FileID, completesSet bool)) error {
-	return s.history.VisitInCommitOrder(ids, func(entry *history.Entry) {
-		_, isMarker := dataset.Decode(entry.DataSet)
-		visit(entry.ID, isMarker && entry.Outcome == history.Delivered)
+	var orderedIDs []manifest.FileID
+	markers := map[manifest.FileID]*history.Entry{}
+	err := s.history.VisitInCommitOrder(ids, func(entry *history.Entry) {
+		if orderedIDs = append(orderedIDs, entry.ID); entry.DataSet != "" {
+			markers[entry.ID] = entry
+		}
 	})
+	for _, id := range orderedIDs {
+		var completesSet bool
+		if marker := markers[id]; marker != nil && err == nil {
+			completesSet, err = s.checkSetCompletion(marker)
+		}
+		if err != nil {
+			break
+		}
+		visit(id, completesSet)
+	}
+	return err
+}
+
+// checkSetCompletion reports whether marker was delivered after all its members. One that a later marker has overtaken may not have waited.
+func (s *Service) checkSetCompletion(marker *history.Entry) (bool, error) {
+	set, isMarker := dataset.Decode(marker.DataSet)
+	if !isMarker || marker.Outcome != history.Late {
+		return isMarker && marker.Outcome == history.Delivered, nil
+	} else if !s.listMissingMembers(set).IsEmpty() {
+		return false, nil
+	}
+	var lastID manifest.FileID
+	err := s.history.VisitInCommitOrder(set.Required.Union(custody.NewIDSet(marker.ID)), func(entry *history.Entry) { lastID = entry.ID })
+	return lastID == marker.ID, err
 }
 
 // nameExpiredFiles implements [events.Options.NameExpired]. It leaves out a delta that its station replaces.

@@ -169,7 +169,7 @@ func describeType(name string) string {
 func explainUnknownKey(key toml.Key) string {
 	name := key[len(key)-1]
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[patchValues]()) {
-		if len(key) > 1 && strings.EqualFold(field.Tag.Get("toml"), name) {
+		if fieldKey, _, _ := strings.Cut(field.Tag.Get("toml"), ","); len(key) > 1 && strings.EqualFold(fieldKey, name) {
 			return fmt.Sprintf("key %q must come before the first table, such as [[watch]]", name)
 		}
 	}

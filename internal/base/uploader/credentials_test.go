@@ -38,6 +38,8 @@ func TestSFTPRefusesAnUnverifiedHostAndExplainsEachMistake(t *testing.T) {
 	x.expectUnavailable("no such file")
 	requireSuccess(t, os.WriteFile(x.Settings.KnownHostsFile, nil, 0o600))
 	x.expectUnavailable("is unknown")
+	requireSuccess(t, os.WriteFile(x.Settings.KnownHostsFile, []byte("\ufeff"+knownhosts.Line([]string{x.proxy.Address}, otherKey)), 0o600))
+	x.expectUnavailable("byte order mark")
 	requireSuccess(t, os.WriteFile(x.Settings.KnownHostsFile, []byte(knownhosts.Line([]string{x.proxy.Address}, otherKey)), 0o600))
 	x.expectUnavailable("differs from that in")
 	x.Settings = valid

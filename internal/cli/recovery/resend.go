@@ -236,7 +236,7 @@ func (r *recovery) listAbsentFiles(ctx context.Context) (absent []absentFile, er
 	})
 	r.printFiles("lost", "no station can send %s again, because the path has a newer version", lostVersions)
 	if archivedMissingCount > 0 {
-		r.printLine("found", "the base no longer has %s for which the delivery hook had succeeded; if that hook keeps no copy, "+
+		r.printLine("found", "the base no longer has %s that the upload or the delivery hook had archived; if the archive has no copy, "+
 			"fetch them with 'courier request resend'", display.FormatCount(archivedMissingCount, "file"))
 	}
 	// A resend stands for its original. A duplicate has no file, and only shows that a recorded copy stands for an unrecorded one.

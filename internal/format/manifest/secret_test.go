@@ -44,12 +44,16 @@ func TestEveryOptionalFieldFitsInAManifest(t *testing.T) {
 		t.Fatalf("extendedSecret has the flags %#x, expected %#x", flags, expected)
 	}
 	baseKey := generateBaseKey(t)
-	m, err := Seal(testHeader, extendedSecret, baseKey.PublicKey(), stationKey)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if secret, err := m.Open(baseKey); err != nil || !reflect.DeepEqual(secret, extendedSecret) {
-		t.Errorf("Open = %+v, %v, expected %+v", secret, err, extendedSecret)
+	withLongestPath := extendedSecret
+	withLongestPath.Path, withLongestPath.DataSet = strings.Repeat("p", MaxPathBytes), ""
+	for _, expected := range []Secret{extendedSecret, withLongestPath} {
+		m, err := Seal(testHeader, expected, baseKey.PublicKey(), stationKey)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if secret, err := m.Open(baseKey); err != nil || !reflect.DeepEqual(secret, expected) {
+			t.Errorf("Open = %+v, %v, expected %+v", secret, err, expected)
+		}
 	}
 }
 

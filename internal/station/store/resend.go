@@ -316,6 +316,9 @@ func (s *Station) resendFromSpool(ctx context.Context, a *acceptance, request Re
 }
 
 func (s *Station) resendFromSource(ctx context.Context, request Request, plan *resendPlan) (*source, error) {
+	if plan.DataSet != "" && plan.SizeBytes == 0 { // The marker that `send --set` generates has no source.
+		return s.storeResend(&acceptance{Input: ingest.NewDerivedInput(ctx, request, strings.NewReader(""), 0, plan.ModTime)}, plan)
+	}
 	in, err := s.openUnchangedSource(ctx, request, plan)
 	if err != nil {
 		return nil, err

@@ -71,6 +71,8 @@ func (t *task) collectMembers(ctx context.Context, directory string, members map
 			err = t.collectMembers(ctx, relativePath, members, deadline)
 		case entry.IsDir() || entry.Type().IsRegular():
 			err = t.addMember(relativePath, &tracked, members)
+		case tracked.state == fleet.FileFailed:
+			err = fmt.Errorf("%w for %q, which has failed", errIncompleteSet, t.getDeliveredPath(relativePath))
 		}
 	}
 	return err

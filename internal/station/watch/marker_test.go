@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"maps"
+	"os"
 	"testing"
 	"time"
 
@@ -39,5 +40,21 @@ func TestMarkerIsAcceptedAfterEveryFileBelowItsDirectory(t *testing.T) {
 	f.advanceMinutes(1)
 	if expected["run/.done"] = 4; !maps.Equal(f.memberCounts, expected) {
 		t.Errorf("the markers have %v members, expected %v", f.memberCounts, expected)
+	}
+}
+
+func TestMarkerWaitsForAFailedLink(t *testing.T) {
+	f := newFixture(t, "set_marker = 'DONE'")
+	f.memberCounts = map[string]int64{}
+	f.writeFile("run/DONE", "1")
+	requireNoError(t, os.Symlink(t.TempDir(), f.getSourcePath("run/frames")))
+	f.advanceMinutes(2)
+	if len(f.memberCounts) > 0 {
+		t.Errorf("the markers %v are accepted, expected none while run/frames is failed", f.memberCounts)
+	}
+	requireNoError(t, os.Remove(f.getSourcePath("run/frames")))
+	f.advanceMinutes(2)
+	if len(f.memberCounts) != 1 {
+		t.Errorf("the markers %v are accepted, expected run/DONE", f.memberCounts)
 	}
 }

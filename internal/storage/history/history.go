@@ -175,6 +175,9 @@ func (h *History) CollectIDs() custody.IDSet {
 // MayHaveUnconfirmed is false if every [Unconfirmed] entry has a revision. It does no I/O.
 func (h *History) MayHaveUnconfirmed() bool { return h.GetTotal(Unconfirmed) != h.GetTotal(revised) }
 
+// MayHaveConflicts is false if no entry has the outcome [Conflict]. It does no I/O.
+func (h *History) MayHaveConflicts() bool { return h.GetTotal(Conflict, revised).FileCount > 0 }
+
 // GetTotal sums the entries that have one of outcomes, in constant time. A revised file stays [Unconfirmed] here.
 func (h *History) GetTotal(outcomes ...Outcome) Total {
 	h.mutex.RLock()

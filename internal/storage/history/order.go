@@ -40,6 +40,30 @@ func (h *History) GetEntries(ids custody.IDSet) (map[manifest.FileID]*Entry, err
 	return entries, err
 }
 
+// SelectSuccessors returns the latest version of the path of each entry in ids that is not that version itself.
+func (h *History) SelectSuccessors(ids custody.IDSet) (custody.IDSet, error) {
+	var successorIDs []manifest.FileID
+	for first, last := range ids.Ranges() {
+		for sequence := int64(first.Sequence); sequence <= int64(last.Sequence); sequence += segmentRows {
+			first.Sequence = uint32(sequence)
+			entries, err := h.GetEntries(custody.NewIDRange(first, int(min(int64(last.Sequence)-sequence+1, segmentRows))))
+			if err != nil {
+				return custody.IDSet{}, err
+			}
+			for _, entry := range entries {
+				if entry.Outcome == Delivered && !entry.IsSuperseded {
+					continue
+				} else if latest, err := h.GetLatest(entry.PathKey()); err != nil {
+					return custody.IDSet{}, err
+				} else if latest != nil {
+					successorIDs = append(successorIDs, latest.ID)
+				}
+			}
+		}
+	}
+	return custody.NewIDSet(successorIDs...), nil
+}
+
 // readOwners returns the first entries of ids, and which of them are certainly the latest of their paths.
 func (h *History) readOwners(ids custody.IDSet) (entries []storedEntry, isOwner []bool, err error) {
 	const lookupsPerLock = 256

@@ -70,7 +70,7 @@ func (h *History) ListRivals(pathKey PathKey) ([]*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	mayHaveConflicts := h.GetTotal(Conflict, revised).FileCount > 0
+	mayHaveConflicts := h.MayHaveConflicts()
 	for _, path := range slices.AppendSeq([]string{pathKey.Path}, IterateAncestors(pathKey.Path)) {
 		other := PathKey{pathKey.Station, path}
 		var keys []key

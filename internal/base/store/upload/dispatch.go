@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"courier/internal/custody"
@@ -137,7 +138,11 @@ func (n *Notifier) startRun(ctx context.Context, id manifest.FileID, retryDelay 
 	r := &run{Notifier: n, id: id, retryDelay: retryDelay, ended: make(chan struct{}), monitor: &vfs.ChangeMonitor{}}
 	var loadBytes int64
 	if entry, _ := n.history.GetEntry(id); entry != nil { // The run reports an error.
-		if n.holdIfMarker(entry) {
+		if isHeld, err := n.holdIfMarker(entry); err != nil {
+			n.retries.recordFailure(id, retryDelay, 0)
+			n.lastErr = fmt.Errorf("file %s: %w", id, err)
+			return
+		} else if isHeld {
 			n.retries.forgetFile(id)
 			return
 		}

@@ -15,22 +15,31 @@ type heldMarkers struct {
 }
 
 // holdIfMarker reports whether entry must wait.
-func (n *Notifier) holdIfMarker(entry *history.Entry) bool {
+func (n *Notifier) holdIfMarker(entry *history.Entry) (bool, error) {
 	set, isMarker := dataset.Decode(entry.DataSet)
 	if !isMarker || entry.Outcome != history.Delivered {
-		return false
+		return false, nil
+	}
+	unarchived := n.deliveries.ListDelivered().SelectStation(entry.ID.Station).Subtract(n.archival.archived).Subtract(n.archival.exempt).Subtract(custody.NewIDSet(entry.ID))
+	missing := set.Required.Intersect(unarchived)
+	if missing.IsEmpty() && !unarchived.IsEmpty() {
+		successors, err := n.history.SelectSuccessors(set.Required)
+		if err != nil {
+			return false, err
+		}
+		missing = successors.Intersect(unarchived) // The upload of a superseded member has not given the remote its path.
 	}
 	var awaited manifest.FileID
-	for _, awaited = range set.Required.Intersect(n.deliveries.ListDelivered()).Subtract(n.archival.archived).Subtract(n.archival.exempt).Ranges() {
+	for _, awaited = range missing.Ranges() {
 	}
 	if awaited == (manifest.FileID{}) {
-		return false
+		return false, nil
 	}
 	if n.markers.byAwaited == nil {
 		n.markers.byAwaited = map[manifest.FileID][]manifest.FileID{}
 	}
 	n.markers.files, n.markers.byAwaited[awaited] = n.markers.files.Union(custody.NewIDSet(entry.ID)), append(n.markers.byAwaited[awaited], entry.ID)
-	return true
+	return true, nil
 }
 
 // releaseMarkers lets the markers be examined again whose awaited members are done.

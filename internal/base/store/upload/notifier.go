@@ -200,7 +200,8 @@ func (n *Notifier) findPending() custody.IDSet {
 func (n *Notifier) updateStatus() {
 	n.archival.shareUploaded()
 	status := Status{n.lastErr, int(n.findPending().Len())}
-	if isResolved := n.options.Direct != nil && !n.hasOutage && n.retries.files.IsEmpty() && n.isSaved; status.Err == nil && status.PendingCount > 0 && !isResolved {
+	isResolved := !n.hasOutage && n.retries.files.IsEmpty() && n.isSaved && (n.options.Direct != nil || n.findPending().Subtract(n.markers.files).IsEmpty())
+	if status.Err == nil && status.PendingCount > 0 && !isResolved {
 		status.Err = n.GetStatus().Err
 	}
 	if status.PendingCount == 0 && n.isSaved {

@@ -96,6 +96,8 @@ func (l *login) loadHostKeys(paths []string, address string) error {
 		err := check(address, remote, key)
 		if mismatch, isKeyErr := errors.AsType[*knownhosts.KeyError](err); isKeyErr && len(mismatch.Want) > 0 {
 			return fmt.Errorf("host key %s differs from that in %s:%d", ssh.FingerprintSHA256(key), mismatch.Want[0].Filename, mismatch.Want[0].Line)
+		} else if index := slices.IndexFunc(paths, hasByteOrderMark); isKeyErr && index >= 0 {
+			return fmt.Errorf("host key %s is unknown, and %s starts with a byte order mark, which invalidates its first line", ssh.FingerprintSHA256(key), paths[index])
 		} else if isKeyErr {
 			return fmt.Errorf("host key %s is unknown: verify it, and add this line to known_hosts_file or ~/.ssh/known_hosts: %s",
 				ssh.FingerprintSHA256(key), knownhosts.Line([]string{address}, key))
@@ -119,6 +121,11 @@ func (l *login) loadHostKeys(paths []string, address string) error {
 		}
 	}
 	return nil
+}
+
+func hasByteOrderMark(path string) bool {
+	content, _ := os.ReadFile(path) // knownhosts.New has reported an error.
+	return bytes.HasPrefix(content, []byte("\ufeff"))
 }
 
 func isAuthority(known knownhosts.KnownKey) bool {
