@@ -1,6 +1,6 @@
 # The replicated core of the base group
 
-`internal/base/group` is complete as a protocol and is not connected to the daemon yet. [Rejoining](base-group-rejoin.md) has its own entry.
+`internal/base/group` is the protocol. [Rejoining](base-group-rejoin.md) and [its host](base-group-mirror.md) have their own entries.
 
 ## Content beside the log
 
@@ -42,11 +42,8 @@ Simulated seconds from the leader's fault to the ack of a new file, in 1,000 see
 
 The tail is a split vote, and the last row first needs two timeouts for the leader to notice. A shorter timeout would meet the target, but must be chosen on real disks.
 
-## To connect it
+## The host's part
 
-- `machine_test.go` is the host's contract in 200 lines. A command is one batch of delivery rows, and the table needs the index of its last command.
-- The transport needs one connection for each pair of members, a key that only members have, and a group ID, so that the old members of a group that `recover` has restarted (`NewLog`) are refused.
-- `Flush` syncs in the goroutine that ticks. An fsync of over a second, behind bulk writes on a hard disk, would start an election. Measure that first.
-- A group of one commits in one `Flush` with one fsync, which can replace that of the journal's intent.
-- `planCompaction` sums the log in every `Flush`, and `Propose` sums the queue. Both are short with batches of rows, and would need counters otherwise.
-- The host bounds what a dead member pins (`ReleaseIndex`), and should hand over if it lacks much content when it becomes the leader.
+- `machine_test.go` is the host's contract in 200 lines.
+- `Flush` syncs in the goroutine that ticks, so the host repeats its last heartbeats while it waits for a slow disk.
+- `planCompaction` sums the log in every `Flush`, and `Propose` sums the queue. Both are short with batches, and would need counters otherwise.

@@ -211,3 +211,43 @@ func TestConfirmationOfALeavingMemberDoesNotCount(t *testing.T) {
 		w.failf("version %d is committed with its content on 1 of 2 members", v)
 	}
 }
+
+func TestLearnerStartsAfterAnotherLearnerHasAnsweredAsStale(t *testing.T) {
+	w := newWorld(t, 1)
+	w.growGroup(1)
+	leader, early, late := w.machines[0], w.addMachine(), w.addMachine()
+	late.peers = append(late.peers, early.id)
+	w.isolate(leader, true, true)
+	for _, m := range []*machine{early, late} {
+		m.start()
+		w.runUntil("new member", 100, func() bool { return w.changeMembers(m, true) })
+	}
+	w.runTicks(20)
+	w.isBlocked[link{leader.id, early.id}], w.isBlocked[link{early.id, leader.id}] = false, false
+	w.runUntil("first promotion", 300, early.isVoter)
+	w.heal()
+	w.runUntil("second promotion", 300, late.isVoter)
+}
+
+func TestOrderedCommandWaitsForTheContentOfAnEarlierOne(t *testing.T) {
+	w, leader, first, second := newGroup(t, 1)
+	w.isProducing, first.isIgnoringRequests, second.isIgnoringRequests = false, true, true
+	withContent, ordered, unordered := w.versionCount+1, w.versionCount+2, w.versionCount+3
+	for _, m := range w.machines {
+		m.disk.contents[withContent], m.disk.contents[ordered], m.disk.contents[unordered] = leader.status.LeadingTerm, leader.status.LeadingTerm, leader.status.LeadingTerm
+	}
+	w.requireSuccess(errors.Join(leader.replica.ProposeInOrder(withContent.encode(), withContent.encode()),
+		leader.replica.ProposeInOrder(ordered.encode(), nil), leader.replica.Propose(unordered.encode(), nil)))
+	w.runTicks(20)
+	first.isIgnoringRequests = false
+	w.runUntil("commit", 100, func() bool { return leader.hasRow[ordered] && leader.hasRow[withContent] })
+	var versions []version
+	for _, r := range leader.rows {
+		if r.version >= withContent {
+			versions = append(versions, r.version)
+		}
+	}
+	if expected := []version{unordered, withContent, ordered}; !slices.Equal(versions, expected) {
+		t.Errorf("the log has the versions %v, expected %v", versions, expected)
+	}
+}

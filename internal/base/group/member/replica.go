@@ -274,7 +274,8 @@ func (m *Member) publishView(next view) {
 	for _, status := range next.Members {
 		m.ensurePeer(status.Member)
 	}
-	if leader, isKnown := next.findMember(func(member group.Member) bool { return member.ID == next.Leader }); isKnown && next.Leader != previous.Leader {
+	leader, isKnown := next.findMember(func(member group.Member) bool { return member.ID == next.Leader })
+	if isKnown && (next.Leader != previous.Leader || !previous.hasMember(next.Leader)) {
 		m.logger.Info("the base group has a leader", "leader", leader.Name)
 	}
 	m.notifyChange()

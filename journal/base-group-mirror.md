@@ -1,0 +1,57 @@
+# Connecting the base group: replicate the file system
+
+[The core](base-group-core.md) was designed for commands that are rows of deliveries. But the base has about twenty other kinds of durable state (ID sets, stubs, the ledger and its
+own counters, requests, pushes, lineage, basis entries, the event log), and three more were added while this was written. All of it goes through `vfs.FS`, and survives a power cut at any point.
+
+## What to replicate
+
+| Option | Verdict |
+| --- | --- |
+| Rows, and a command for each other kind of state | Each kind needs an encoding, a snapshot and a merge. One that is forgotten fails only at a failover. |
+| The leader writes its disk first, and ships each synced change | A deposed leader has changes that the group never committed, in files that other programs have already taken. It must compare everything after each election. |
+| **The leader's `vfs.FS` proposes each change, and every member applies what is committed** | No disk ever has an uncommitted change. A new leader opens its store as after a power cut, so the existing crash tests cover the failover. The uploader, the event log and the imported rows needed no code for it. |
+
+Only deliveries are explicit, because a delivery is a rename from staging, which is local. Its intent is committed in the same command, which replaces the journal's fsync. A follower delivers by renaming
+a staged file, so the absence of that file says after a crash that it was delivered, as at a single base. That keeps "once in each tree" although other programs take files.
+
+The version table is replicated too. Rebuilding it would take minutes at millions of rows, against 5 s for a failover.
+
+**A single base has no log.** The plan was one code path. A group of one with a log reaches 55 to 60% of a single base on small files, and 0.4.0 could not open its store during a rollback.
+So the base is the same code on `vfs.OS`, and `group add` founds the group in the running process. A group that has shrunk to one member keeps its log.
+
+A member that the log cannot reach copies an **export**: the names as they were at one checkpoint, kept by hard links while later commands are applied. A change log says which names
+have changed, so a member that returns does not get again what its own programs have taken.
+
+## Small files
+
+| Design | Leader's CPU for 30,000 files of 1 kB | For 4,000 of 100 kB |
+| --- | --- | --- |
+| single base | 3.1 s | 2.4 s |
+| One goroutine for each rename, 8,192 of which share a command; files up to 256 KiB inside it (7ec0bc2f) | 8.7 s | 8.8 s |
+| **`RenameBatch`: chunks of 1,024 files, four commands in flight; files over 32 KiB as hard links, fetched in runs** | 5.0 s | 3.7 s |
+
+The first design needed no change in the delivery code, but spent its time on goroutine stacks and on copying the packed bytes. Commands in flight must not overtake each other, so the core got `ProposeInOrder`.
+
+## What the tests found
+
+`mirror_test.go` runs random operations on three in-memory disks with crashes, and compares them with one disk. `test/simulation -enable base-group` runs three real daemons under the checker of the promises.
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| A deposed leader had created a directory without syncing it. Later deliveries into it were lost at a power cut. | simulation | A member syncs each ancestor once for each run. |
+| The history of pushes was in the node directory, so a new leader reused its counters. | simulation | It is in the store. |
+| A file that the hook had taken stayed in the followers' trees forever. | reading the simulation's checker | `ReportRemoval` |
+| A directory was removed before the rename out of it was durable. | model | a sync between them |
+| A removal that nobody waited for overtook a later link. | model | The link waits for it. |
+| An interrupted copy was continued from a member with an older state. | model | The checkpoint keeps the attempted index. |
+| A learner that had heard another learner while that was stale never asked again, and never started. | reading, after a slow join on separate machines | It probes stale members again. |
+
+## What stands in the way
+
+- **The leader sends every byte twice.** Where its network is the limit, a group of three reaches half of a single base. A chain, in which the second follower fetches from the first, would lift that.
+  But a slow first follower then delays every ack, unless the second gives up on it within milliseconds. It needs only a new request, which an older member refuses.
+- **Each member creates each file.** On one machine the three share a disk and its journal, so figures from there understate a real group.
+- A copy of everything onto a tree that is not empty removes nothing from the content areas, and can bring back files that were taken.
+- The leader sees a contact that a follower has forwarded as coming from that follower, so a link's `hosts` do not match it.
+- Pushes to the base are refused, because they would change only the leader. A rollout from member to member would need its own trial.
+- Some seeds of the simulation with a group take another course when they run after other seeds. The cause is unknown, so replay a failure with the same `-seed` and `-trials`.
