@@ -181,11 +181,10 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 	d.openLinks()
 	defer d.links.set.Save()
 	if d.member != nil {
-		if err := d.member.takeOverContacts(d); err != nil {
-			return err
-		}
+		d.transport, err = d.member.takeOverContacts(d)
+	} else {
+		d.transport, err = d.listenForPeers()
 	}
-	d.transport, err = d.listenForPeers()
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,10 +22,13 @@ import (
 	"courier/internal/identity"
 	"courier/internal/push"
 	"courier/internal/role"
+	"courier/internal/transport"
 )
 
 const (
 	listenRetryInterval = time.Second
+	rebindInterval      = 10 * time.Millisecond
+	rebindTimeout       = 10 * time.Second
 	// memberChangeTimeout limits the wait for a majority that has caught up.
 	memberChangeTimeout = 30 * time.Second
 )
@@ -195,9 +199,9 @@ func (g *groupMember) startForwarding(ctx context.Context) error {
 	if g.contactAddress != "" {
 		address = g.contactAddress
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := transport.ListenTCP(address)
 	if err != nil {
-		return fmt.Errorf("listen for contacts: %w", err)
+		return err
 	}
 	if g.stopForwarding = func() { _ = listener.Close() }; g.contactAddress == "" {
 		g.contactAddress = listener.Addr().String()
@@ -240,14 +244,19 @@ func (g *groupMember) serveTerm(ctx context.Context, term *mirror.FS, pushState 
 	return err
 }
 
-// takeOverContacts frees the address of the contacts for d. The fleet must first be able to tell d's run from a clone's,
+// takeOverContacts moves the address of the contacts to d. The fleet must first be able to tell d's run from a clone's,
 // so its epoch and its generation are committed.
-func (g *groupMember) takeOverContacts(d *daemon) error {
+func (g *groupMember) takeOverContacts(d *daemon) (Network, error) {
 	if err := d.node.Flush(); errors.Is(err, group.ErrNotLeader) {
-		return err
+		return nil, err
 	}
 	g.stopForwarding()
-	return nil
+	// A hook that is between its fork and its exec keeps the closed socket bound.
+	for deadline := time.Now().Add(rebindTimeout); ; time.Sleep(rebindInterval) {
+		if network, err := d.listenForPeers(); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return network, err
+		}
+	}
 }
 
 // addFoundingMembers adds the members that were created while the base was a single one.

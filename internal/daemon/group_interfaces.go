@@ -50,7 +50,7 @@ func (g *groupMember) publishBase(ctx context.Context, d *daemon, apiHandler htt
 	}
 	setServing(serving, d.transport.Address())
 	g.addFoundingMembers(ctx)
-	<-ctx.Done()
+	g.HandOverWhenShortOfSpace(ctx, func() int64 { return d.node.Store.GetUsage().UsedBytes })
 	setServing(nil, "")
 	serving.requests.Wait()
 }

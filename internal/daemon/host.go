@@ -7,6 +7,7 @@ import (
 
 	"courier/internal/contact"
 	"courier/internal/identity"
+	"courier/internal/storage/vfs"
 	"courier/internal/transport"
 	"courier/internal/transport/link"
 )
@@ -68,6 +69,7 @@ func (d *daemon) listenForPeers() (Network, error) {
 	return transport.Listen(transport.Options{
 		Address: d.Config.Listen, Peers: d.Config.Peers, Discovery: d.Config.Discovery, Versions: contact.ListVersions(),
 		Identity: d.identity, Keyring: d.node.Keyring, Logger: d.Logger, Links: d.links.set,
+		ConfirmInstance: func() error { return vfs.ConfirmLeadership(d.FS) },
 		Handle: func(ctx context.Context, conn *transport.Conn) {
 			d.runContact(ctx, Link{
 				Conn: conn, Peer: conn.Peer, Version: conn.Version, HandshakeDuration: conn.HandshakeDuration, Release: conn.Release, Session: conn.Session,

@@ -59,7 +59,7 @@ func (t *Transport) requestContact(ctx context.Context, conn *Conn, dialCode uin
 			closeSocket()
 		}
 	}()
-	if err := t.options.Keyring.CheckPeer(conn.Peer); err != nil {
+	if err := cmp.Or(t.options.Keyring.CheckPeer(conn.Peer), t.options.ConfirmInstance()); err != nil {
 		return err
 	}
 	var terms link.Terms
@@ -131,7 +131,9 @@ func (t *Transport) acceptContact(socket *net.TCPConn, endHandshake func()) erro
 	if err == nil {
 		request, err = readHandshakeMessage(conn, conn.Version)
 	}
-	endHandshake()
+	if endHandshake(); err == nil {
+		err = t.options.ConfirmInstance()
+	}
 	if err != nil {
 		socket.Close()
 		return err

@@ -57,6 +57,9 @@ type Options struct {
 	Identity *identity.Identity
 	Keyring  *identity.Keyring
 	Logger   *slog.Logger
+	// ConfirmInstance, unless nil, precedes each handshake message, which an error prevents. It keeps a deposed leader
+	// of a base group from appearing after its successor, which would look like a clone.
+	ConfirmInstance func() error
 
 	// Handle runs one contact. Calls for the same peer overlap only after [Conn.Release].
 	// ctx is canceled, and conn
@@ -93,21 +96,33 @@ func Listen(options Options) (*Transport, error) {
 	if len(options.Versions) == 0 {
 		options.Versions = []int{2}
 	}
-	config := net.ListenConfig{Control: tuneListener, KeepAlive: -1}
-	config.SetMultipathTCP(false) // Go's default for listeners; MPTCP sockets lack some TCP options
-	listener, err := config.Listen(context.Background(), "tcp", options.Address)
+	if options.ConfirmInstance == nil {
+		options.ConfirmInstance = func() error { return nil }
+	}
+	listener, err := ListenTCP(options.Address)
 	if err != nil {
-		return nil, fmt.Errorf("listen for contacts: %w", err)
+		return nil, err
 	}
 	transport := &Transport{
 		options:  options,
-		listener: listener.(*net.TCPListener),
+		listener: listener,
 		instance: instanceID(rand.Uint64()),
 		contacts: newContactTable(options.Identity.ID, options.MaxContacts),
 		failures: newFailureLog(options.Logger),
 	}
 	transport.lifetime, transport.stop = context.WithCancel(context.Background())
 	return transport, nil
+}
+
+// ListenTCP returns a listener with the socket options of contacts.
+func ListenTCP(address string) (*net.TCPListener, error) {
+	config := net.ListenConfig{Control: tuneListener, KeepAlive: -1}
+	config.SetMultipathTCP(false) // Go's default for listeners; MPTCP sockets lack some TCP options
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen for contacts: %w", err)
+	}
+	return listener.(*net.TCPListener), nil
 }
 
 // Address returns the HOST:PORT on which the transport listens.

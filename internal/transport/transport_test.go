@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -121,6 +122,29 @@ func TestCloneIsDetectedAndCannotInterruptContact(t *testing.T) {
 		if names := node.ListClones(); !slices.Equal(names, []string{"truck"}) {
 			t.Errorf("clones = %v, expected [truck]", names)
 		}
+	}
+}
+
+func TestUnconfirmedInstanceIsNotTakenForAClone(t *testing.T) {
+	t.Parallel()
+	_, station, relay := enrollPair(t)
+	var isDeposed atomic.Bool
+	errDeposed := errors.New("deposed")
+	listener, successor := startNode(t, station, Options{}), startNode(t, relay, Options{})
+	predecessor := startNode(t, relay, Options{ConfirmInstance: func() error {
+		if isDeposed.Load() {
+			return errDeposed
+		}
+		return nil
+	}})
+	expectConnect(t, predecessor, listener, nil)
+	isDeposed.Store(true)
+	expectConnect(t, successor, listener, nil)
+	expectConnect(t, predecessor, listener, errDeposed)
+	expectConnect(t, listener, predecessor, io.EOF)
+	expectConnect(t, successor, predecessor, io.EOF)
+	if names := slices.Concat(listener.ListClones(), successor.ListClones()); len(names) > 0 {
+		t.Errorf("clones = %v, expected none", names)
 	}
 }
 

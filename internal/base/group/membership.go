@@ -97,10 +97,17 @@ func (r *Replica) RemoveMember(id MemberID) error {
 // TransferLeadership asks another voter that has caught up to take over, if this member is the leader.
 func (r *Replica) TransferLeadership() {
 	for _, id := range r.applied.Members.ListVoters() {
-		if r.isLeading() && id != r.options.ID && r.isCaughtUp(id) {
-			r.node.TransferLeader(uint64(id))
+		if id != r.options.ID && r.isCaughtUp(id) {
+			r.TransferLeadershipTo(id)
 			return
 		}
+	}
+}
+
+// TransferLeadershipTo asks the voter id to take over, if this member is the leader.
+func (r *Replica) TransferLeadershipTo(id MemberID) {
+	if r.isLeading() {
+		r.node.TransferLeader(uint64(id))
 	}
 }
 

@@ -4,9 +4,10 @@
 Promise (docs/promises.md, "A base group"): each file has one row and one event, reaches the hook, and is in each member's tree.
 Steps: a station watches new, rewritten and growing files, and the base has a slow hook. Each fault hits the leader, or in
 every second round a follower. It ends only after a new file has been acked.
-ROUND_COUNT (default 1) repeats the faults, and SEED orders them. CONTROL=1 omits them.
+ROUND_COUNT (default 1) repeats the FAULTS, and SEED orders them. LOG_DIRECTORY receives the logs. CONTROL=1 omits them.
 """
 
+import atexit
 import hashlib
 import json
 import os
@@ -23,6 +24,7 @@ from node_harness import BINARY, MOUNT_POINTS, NODES, WORK_DIRECTORY, Node, find
 
 RANDOM = random.Random(int(os.environ.get("SEED", 1)))
 FIRST_USER_ID = 61000
+DEFAULT_FAULTS = "kill_member pause_member isolate_member fill_disk wipe_disk"
 HOOK = f"""sleep 0.01; echo "$COURIER_SHA256" >> {WORK_DIRECTORY}/hook.log"""
 
 
@@ -51,7 +53,7 @@ class Member(Node):
 
     def start_member(self) -> None:
         run_program(f"chown -R {self.user_id} {self.directory}")
-        self.start_daemon(command=("setpriv", f"--reuid={self.user_id}", str(WORK_DIRECTORY / "courier")))
+        self.start_daemon(station, command=("setpriv", f"--reuid={self.user_id}", str(WORK_DIRECTORY / "courier")))
 
     def send_signal(self, signal_number: int) -> None:
         assert self.process
@@ -107,6 +109,9 @@ def wipe_disk(member: Member) -> Iterator[None]:
 
 def find_leader() -> Member | None:
     """Returns None until every member has caught up."""
+    for member in members:
+        if member.process and member.process.poll() is not None:
+            report_verdict(False, f"{member.name} has exited: {member.read_log()[-500:]}")
     groups = [json.loads(member.run_command("group", "status", "--json", check=False) or "{}") for member in members]
     is_healthy = all(sum(other["is_voter"] and other["is_caught_up"] for other in group.get("members", [])) == len(members) for group in groups)
     return next((member for member in members if is_healthy and all(group["leader"] == member.name for group in groups)), None)
@@ -144,6 +149,8 @@ def send_probe(name: str) -> bool:
     return wait_until(lambda: any(file["path"] == f"probes/{name}" and file["state"] == "delivered" for file in station.list_files()), 120)
 
 
+if log_directory := os.environ.get("LOG_DIRECTORY"):
+    atexit.register(lambda: [shutil.copy(path, log_directory) for path in WORK_DIRECTORY.glob("*.log")])
 WORK_DIRECTORY.chmod(0o755)
 shutil.copy(BINARY, "courier")
 Path("hook.log").touch()
@@ -153,14 +160,15 @@ run_program("ip rule add priority 100 lookup local")
 run_program("ip rule del priority 0")
 members = [Member("base")]
 members += [Member(name, members[0]) for name in ("second", "third")]
+station = Node("station", "station", config=f'[[watch]]\ndirectory = "{WORK_DIRECTORY}/data"\nsettle_time = "1s"').start_daemon(*members)
 for member in members:
     member.start_member()
-station = Node("station", "station", config=f'[[watch]]\ndirectory = "{WORK_DIRECTORY}/data"\nsettle_time = "1s"').start_daemon(*members)
 is_done = threading.Event()
 writer = threading.Thread(target=write_files, daemon=True)
 writer.start()
+atexit.register(lambda: (is_done.set(), writer.join()))
 
-faults = [] if os.environ.get("CONTROL") == "1" else [kill_member, pause_member, isolate_member, fill_disk, wipe_disk]
+faults = [] if os.environ.get("CONTROL") == "1" else [globals()[name] for name in os.environ.get("FAULTS", DEFAULT_FAULTS).split()]
 for round_index in range(int(os.environ.get("ROUND_COUNT", 1))):
     for fault in RANDOM.sample(faults, len(faults)):
         leader = wait_for_leader()
@@ -168,6 +176,7 @@ for round_index in range(int(os.environ.get("ROUND_COUNT", 1))):
         print(round_index, fault.__name__, victim.name, flush=True)
         with fault(victim):
             if not all(send_probe(f"{round_index}-{fault.__name__}-{index}") for index in range(3)):
+                print(*(member.run_command("group", "status", check=False).decode() for member in members if member is not victim))
                 report_verdict(False, f"no ack during {fault.__name__} of {victim.name}")
 
 is_done.set()
@@ -182,5 +191,6 @@ ids = sorted(file["id"] for file in leader.list_files() if file["state"] in ("de
 events = [event for event in map(json.loads, leader.run_command("events", "--json").splitlines()) if event["type"] == "delivered"]
 is_hooked = wait_until(lambda: set(expected.values()) <= set(Path("hook.log").read_text().split()))
 set_aside = [member.name for member in members if (member.directory / "set-aside").exists()]
-report_verdict(is_hooked and not set_aside and len(events) == len(ids) == len(set(ids)) >= len(expected),
-               f"{len(expected)} paths, {len(ids)} rows, {len(events)} events, all reached the hook: {is_hooked}, set aside at: {set_aside}")
+warnings = [warning for node in (station, *members) for warning in node.get_status()["warnings"] or [] if "group_member_behind" not in str(warning)]
+report_verdict(is_hooked and not set_aside and not warnings and len(events) == len(ids) == len(set(ids)) >= len(expected),
+               f"{len(expected)} paths, {len(ids)} rows, {len(events)} events, all reached the hook: {is_hooked}, set aside at: {set_aside}, warnings: {warnings}")

@@ -338,24 +338,3 @@ func (c consensus) Propose(ctx context.Context, command, contentDescription []by
 		return replica.Propose(command, contentDescription)
 	})
 }
-
-func (c consensus) GetFreeBytes() int64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var voterCount int
-	var freeBytes []int64
-	for _, status := range c.view.Members {
-		if !status.IsVoter {
-			continue
-		}
-		if voterCount++; status.ID == c.id {
-			freeBytes = append(freeBytes, 1<<63-1) // The caller measures its own disk.
-		} else if report := c.getReport(status.ID); report != nil {
-			freeBytes = append(freeBytes, report.FreeBytes)
-		}
-	}
-	if slices.Sort(freeBytes); len(freeBytes) <= voterCount/2 { // The term is about to end.
-		return 1<<63 - 1
-	}
-	return freeBytes[len(freeBytes)-1-voterCount/2]
-}

@@ -65,15 +65,6 @@ func (m *Member) describeSelf(to group.MemberID) report {
 	return r
 }
 
-func (m *Member) pollFreeSpace() {
-	for isRunning := true; isRunning; isRunning = sleep(m.lifetime, reportInterval) {
-		space, _ := m.options.FS.GetSpace(m.options.Files.Directory) // A disk that fails has no space.
-		m.mutex.Lock()
-		m.freeBytes = space.FreeBytes
-		m.mutex.Unlock()
-	}
-}
-
 type incomingMessage struct {
 	group.Message
 	// stream ends when the sender has opened another.
