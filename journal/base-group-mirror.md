@@ -45,6 +45,10 @@ The first design needed no change in the delivery code, but spent its time on go
 | A removal that nobody waited for overtook a later link. | model | The link waits for it. |
 | An interrupted copy was continued from a member with an older state. | model | The checkpoint keeps the attempted index. |
 | A learner that had heard another learner while that was stale never asked again, and never started. | reading, after a slow join on separate machines | It probes stale members again. |
+| A leader with a nearly full disk refused every file, although its followers had room. | the fault case | It hands over if a majority without it has twice its space. Its staged bytes count as its own, or each leader would give up a large file halfway. |
+| A new leader exited with `address already in use`: a hook between fork and exec had the follower's listener. | the fault case, in 2 of 8 runs | It retries the bind. |
+| A follower that was paused for 90% of the time ran out of descriptors. | the benchmark of acks | at most 8 segments ahead |
+| A deposed leader that greets a peer after its successor would be reported as a clone until that peer restarts. | reading; 6 pauses and partitions did not show it | It commits a barrier before each handshake message. |
 
 ## What stands in the way
 

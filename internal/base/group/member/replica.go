@@ -24,8 +24,10 @@ const (
 	handoverTimeout = 2 * time.Second
 	// A member whose log is being synced repeats its heartbeats for up to maxSaveTime, so that a busy disk costs no election.
 	maxSaveTime = 10 * time.Second
-	// maxFetchCount limits the content that a member fetches ahead of its commit.
-	maxFetchCount = 16
+	// A member fetches only so many large files and segments ahead of their commits. A segment takes many descriptors, and a
+	// slow member would otherwise have all that the others have committed meanwhile.
+	maxFileFetchCount    = 16
+	maxSegmentFetchCount = 8
 	// A member that is copying the directories fetches content ahead only if the leader has asked this often, and so needs it.
 	urgentRequestCount = 3
 )
@@ -73,6 +75,7 @@ type fetch struct {
 	requestCount int
 	requestedAt  time.Time
 	isRunning    bool
+	isCopyAhead  bool
 }
 
 func (m *Member) runReplica(ctx context.Context) error {
@@ -286,20 +289,21 @@ func (r *replicaRun) startFetches(requests []group.ContentRequest, isCopying boo
 		return
 	}
 	maps.DeleteFunc(r.fetches, func(_ fetchKey, f *fetch) bool { return !f.isRunning && time.Since(f.requestedAt) > handoverTimeout })
-	var runningCount int
+	freeCountByIsCopyAhead := map[bool]int{true: maxFileFetchCount, false: maxSegmentFetchCount}
 	for _, f := range r.fetches {
 		if f.isRunning {
-			runningCount++
+			freeCountByIsCopyAhead[f.isCopyAhead]--
 		}
 	}
 	for _, request := range requests {
 		key := fetchKey{request.Term, request.Number}
-		f := cmp.Or(r.fetches[key], &fetch{})
+		f := cmp.Or(r.fetches[key], &fetch{isCopyAhead: mirror.IsCopyAhead(request.Description)})
 		r.fetches[key], f.requestCount, f.requestedAt = f, f.requestCount+1, time.Now()
-		if f.isRunning || isCopying && f.requestCount < urgentRequestCount || runningCount >= maxFetchCount && mirror.IsCopyAhead(request.Description) {
+		if f.isRunning || isCopying && f.requestCount < urgentRequestCount || freeCountByIsCopyAhead[f.isCopyAhead] <= 0 {
 			continue
 		}
-		f.isRunning, runningCount = true, runningCount+1
+		f.isRunning = true
+		freeCountByIsCopyAhead[f.isCopyAhead]--
 		r.tasks.Go(func() {
 			err := r.mirror.FetchContent(r.Member.lifetime, request.Description)
 			r.reportFetch(request, err)
