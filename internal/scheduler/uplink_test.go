@@ -3,6 +3,7 @@ package scheduler_test
 import (
 	"testing"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/scheduler"
@@ -30,5 +31,23 @@ func TestSlowUplinkReservesTwoSlicesAlsoBeforeItsRateIsPublished(t *testing.T) {
 		f.now += fleet.Time(open[0].Count * secondsPerPiece)
 		link.sending.FinishTransfer(open[0], open[0].Indexes.TakeLowest(open[0].Count))
 		open, openSeconds = open[1:], openSeconds-open[0].Count*secondsPerPiece
+	}
+}
+
+func TestSlowUplinkBeginsWithTheFileThatAFastGatewayLacks(t *testing.T) {
+	f := newTestFleet(t, "utility")
+	addGateway := func() *testNode {
+		return f.restartNode(f.addRelay(), func(c *scheduler.Config) { c.Kind = fleet.KindGateway })
+	}
+	slow, fast := addGateway(), addGateway()
+	f.acceptFile(4, manifest.PriorityNormal)
+	f.runContact(f.station, fast, unlimited)
+	f.now += 4*3600 + 1800
+	expected := f.acceptFile(4, manifest.PriorityNormal)
+	f.runContact(f.station, slow, unlimited)
+	f.openLink(fast, f.base) // Its rate is unknown, and so counts as unlimited.
+	slow.Ledger().Publish(&custody.Uplink{BytesPerSecond: 1000})
+	if sent := f.openLink(slow, f.base).transferPieces(1); len(sent) != 1 || sent[0].ID != expected.ID {
+		t.Errorf("the slow gateway sent %+v first, expected the newer file %s", sent, expected.ID)
 	}
 }

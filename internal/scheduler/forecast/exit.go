@@ -37,7 +37,7 @@ func (m *Model) findExits() {
 	// The newest report of any connected gateway has the acks of all.
 	m.ackHours = m.Nodes[m.Base].reportHours
 	for i := range m.Nodes {
-		if u := m.Nodes[i].Uplink; u != nil && u.outageHours < 0 {
+		if u := m.Nodes[i].Uplink; u != nil && u.IsUp() {
 			m.ackHours = max(m.ackHours, u.reportHours)
 		}
 	}
@@ -51,7 +51,7 @@ func (m *Model) findExits() {
 			startHours, endHours := m.getSlot(k)
 			exit.Bytes[k], exit.Availability[k] = unlimitedRate, 1
 			if u := n.Uplink; u != nil {
-				if u.outageHours >= 0 {
+				if !u.IsUp() {
 					elapsedHours := max((startHours+endHours)/2-u.reportHours, 0)
 					exit.Availability[k] = elapsedHours / (elapsedHours + u.outageHours + medianOutageHours)
 				}

@@ -43,6 +43,9 @@ func (m *Model) newUplink(n *Node, published *custody.Uplink) *Uplink {
 	return u
 }
 
+// IsUp reports whether the link worked at the gateway's report.
+func (u *Uplink) IsUp() bool { return u.outageHours < 0 }
+
 // sampleUplinks ends each outage at a quantile of its remaining time, which grows with the time that it has lasted.
 // It also gives each gateway the capacity of its link.
 func (m *Model) sampleUplinks(quantile float32, sample []sampledReach) {

@@ -111,6 +111,10 @@ func (p *planner) queueByAge(c *cohort) {
 	if c.priority == manifest.PriorityUrgent {
 		class = scheduler.ClassUrgent
 	}
+	if p.getOwnUplink() != nil {
+		p.queueCohort(c, class, p.unpricedReason, c.getPrecedence()-rivalUplinkHours*p.valuation.computeRivalShare(c))
+		return
+	}
 	carrierCount := 0
 	for i := range c.members {
 		if p.getHopCount(c.members[i].node) == 1 {

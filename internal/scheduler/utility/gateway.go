@@ -8,6 +8,8 @@ import (
 
 // journal/gateways.md has the effect of these values.
 const (
+	// rivalUplinkHours is how much younger a file counts on an uplink if much faster gateways have it too.
+	rivalUplinkHours = 5
 	// uplinkPlanHours is the link time for which a gateway plans.
 	uplinkPlanHours = 1
 	// shortQueueSeconds is the queue of an uplink that no vehicle can overtake.
@@ -30,6 +32,19 @@ func (p *planner) getOwnUplink() *forecast.Uplink {
 		return nil
 	}
 	return p.model.Nodes[p.valuation.self].Uplink
+}
+
+// computeRivalShare returns the other gateways' part of the rate of all working uplinks that have c. This node is a gateway.
+// A slow one thus begins with what no fast one has, and does not hold up the last pieces of the oldest file.
+func (v *valuation) computeRivalShare(c *cohort) float32 {
+	var rivalRate float32
+	for i := range c.members {
+		holder := &c.members[i]
+		if u := v.model.Nodes[holder.node].Uplink; u != nil && holder.node != v.self && u.IsUp() {
+			rivalRate += u.BytesPerHour * float32(holder.count) / float32(c.missingCount)
+		}
+	}
+	return rivalRate / (rivalRate + v.model.Nodes[v.self].Uplink.BytesPerHour)
 }
 
 // isUplinkSooner reports whether this node is a gateway that will have delivered all its files before the peer could. It
