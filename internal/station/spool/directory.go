@@ -71,3 +71,6 @@ func (d *Directory) OpenFile(name string) (*Reader, error) {
 func (d *Directory) RemoveFile(name string) error {
 	return vfs.RemoveIfExists(d.fileSystem, d.GetPath(name))
 }
+
+// Sync makes the creations and removals of files durable.
+func (d *Directory) Sync() error { return d.fileSystem.SyncDirectory(d.path) }

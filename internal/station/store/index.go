@@ -135,7 +135,7 @@ func (s *Station) listSpoolNames() (names spoolNames, _ error) {
 	}
 	// A killed process may have renamed a spool file without syncing its name. A retried send is
 	// about to be told that the file is accepted.
-	return names, s.options.FS.SyncDirectory(s.spoolDirectory.GetPath(""))
+	return names, s.spoolDirectory.Sync()
 }
 
 // openIndex returns the last record of each spool file.

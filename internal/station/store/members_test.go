@@ -728,3 +728,21 @@ func TestBundlesStopClosingAtTheirLimitsAndNeverInALoop(t *testing.T) {
 		t.Error("an ack has made no room for another bundle")
 	}
 }
+
+func TestDamagedSpoolOfSettledMembersDoesNotReturnAfterAPowerLoss(t *testing.T) {
+	f := newMemberFixture(t)
+	results := f.acceptMembers("a", 1, 100)
+	f.acceptMembers("b", 1, 100)
+	f.runIdleMaintenance(1)
+	paths, _ := f.listPayloadFiles(spoolSuffix)
+	requireNoError(t, vfs.WriteFileAtomic(f.memory, paths[0], bytes.Repeat([]byte{1}, 3*spool.PageBytes), 0o600))
+	f.acknowledgeFiles(results...)
+	f.runIdleMaintenance(1)
+	crashed := f.memory.Crash(nil)
+	requireNoError(t, f.Close())
+	f.memory = crashed
+	f.openStation()
+	if unreadable := f.GetStatistics().UnreadableSpools; len(unreadable) > 0 {
+		t.Errorf("UnreadableSpools = %q, expected none", unreadable)
+	}
+}

@@ -160,7 +160,8 @@ func (b *Backlog) deleteRows(syncRecords func() error) error {
 	if len(b.removed) == 0 && (!b.isTableOpen() || !b.isDrained()) {
 		return nil
 	}
-	if err := syncRecords(); err != nil {
+	// A removed spool file that a power loss brings back may be too damaged to name its files itself.
+	if err := errors.Join(syncRecords(), b.options.Spools.Sync()); err != nil {
 		return err
 	}
 	if isRemoved, err := b.removeEmptyTable(); isRemoved || err != nil {
