@@ -57,6 +57,12 @@ I expected a barrier to put 512 files into each commit of ext4's journal. But a 
 threads slowly. Without a barrier, two cohorts alternate, and each commit has half of the threads. `syncfs` needs 40% less CPU, but also writes the staged payloads, 400 MB here, between
 the contents. A deliverer that always pauses for 4 s while groups run saved 3% of the seeks, which is within the noise. The losers were a few lines each, and were not committed.
 
+## A quick disk
+
+On ext4 the three phases of a batch take 90 us a file in series, of which the fsyncs are half. Commit 92ca0dae therefore wrote the next batch during the fsyncs, if one of them had taken under 4 ms.
+It gained nothing, and was reverted. `BenchmarkBundles/1kB` on 8 cores of an idle VM, alternating: 8,711, 9,593 and 10,375 files a second without it, and 10,251, 9,184 and 8,960 with it.
+I did not find what the phases contend for.
+
 ## What stands in the way
 
 - **The deliverer is one goroutine.** It takes 25 us a file: 9 to plan, 9 to log the intent and rename, and 6 for the history. That limits a base to 40,000 files a second on any

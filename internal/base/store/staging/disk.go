@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,8 +23,6 @@ const (
 	maxBatchCount = 4096
 	// maxConcurrentSyncs threads wait for the file system's journal, half of them for each commit.
 	maxConcurrentSyncs = 1024
-	// minRotatingSyncTime is less than a hard disk needs to commit a changed inode.
-	minRotatingSyncTime = 4 * time.Millisecond
 	// maxConcurrentUnits keeps one file from taking all the memory of its pool.
 	maxConcurrentUnits = 8
 	cachedChunkBytes   = 256 << 10
@@ -35,10 +32,6 @@ const (
 // concurrent use. journal/base-single-pass.md has the measurements.
 type Disk struct {
 	turn concurrency.Semaphore
-	// syncTurn is held during the fsyncs of a batch. If isQuick, the next batch is written meanwhile, which would make a
-	// hard disk seek.
-	syncTurn concurrency.Semaphore
-	isQuick  atomic.Bool
 
 	mutex     sync.Mutex
 	queue     []*SyncRequest
@@ -58,9 +51,7 @@ type SyncRequest struct {
 }
 
 // NewDisk returns an idle disk.
-func NewDisk() *Disk {
-	return &Disk{turn: concurrency.NewSemaphore(1), syncTurn: concurrency.NewSemaphore(1)}
-}
+func NewDisk() *Disk { return &Disk{turn: concurrency.NewSemaphore(1)} }
 
 // TakeTurn calls transfer while no other run is being submitted to the device.
 func (d *Disk) TakeTurn(transfer func() error) error {
@@ -124,38 +115,21 @@ func (d *Disk) runBatches() {
 		if len(batch) == 0 {
 			return
 		}
-		if d.syncTurn.Acquire(); d.isQuick.Load() {
-			go d.finishBatch(batch)
-		} else {
-			d.finishBatch(batch)
-		}
-	}
-}
-
-// finishBatch releases syncTurn once the files are durable, and then prefetches them.
-func (d *Disk) finishBatch(batch []*SyncRequest) {
-	var isQuick atomic.Bool
-	errs := concurrency.RunEach(maxConcurrentSyncs, batch, func(r *SyncRequest) error {
-		start := time.Now()
-		err := cmp.Or(r.SetTime(), r.File.Sync())
-		if time.Since(start) < minRotatingSyncTime {
-			isQuick.Store(true)
-		}
-		return err
-	})
-	d.isQuick.Store(isQuick.Load())
-	d.syncTurn.Release()
-	_ = d.TakeTurn(func() error {
-		for index, r := range batch {
-			if errs[index] == nil {
-				errs[index] = r.File.DropCache()
-				vfs.Prefetch(r.File, 0, r.SizeBytes)
+		errs := concurrency.RunEach(maxConcurrentSyncs, batch, func(r *SyncRequest) error {
+			return cmp.Or(r.SetTime(), r.File.Sync())
+		})
+		_ = d.TakeTurn(func() error {
+			for index, r := range batch {
+				if errs[index] == nil {
+					errs[index] = r.File.DropCache()
+					vfs.Prefetch(r.File, 0, r.SizeBytes)
+				}
+				*r.result = errs[index]
+				r.done.Done()
 			}
-			*r.result = errs[index]
-			r.done.Done()
-		}
-		return nil
-	})
+			return nil
+		})
+	}
 }
 
 // takeBatch clears isRunning if it returns nothing.
