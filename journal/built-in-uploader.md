@@ -99,4 +99,4 @@ A global `sync` would be simpler, and would hang on any dead NFS mount. A FUSE s
 
 - Growing files are uploaded one at a time, as for the hook.
 - A large file that vanishes during an outage leaves its unfinished upload, and its record in `upload-parts/`.
-- Passwords, agents and host certificates have no test against a server.
+- Passwords, agents and host certificates were tried against a server [only by hand](archive-trial.md).

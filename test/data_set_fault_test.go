@@ -163,15 +163,24 @@ func TestFirstMarkerLeavesWhenASecondSetReplacesAMember(t *testing.T) {
 func TestMarkerIsNotUploadedWithoutAMemberWhoseNameTheServerRefuses(t *testing.T) {
 	t.Parallel()
 	server := uploadertest.StartMinIO(t)
-	knownbug.Expect(t, "marker-beside-refused-name", "the remote has the marker")
 	remote, testFleet := server.NewRemote(t, server.Address), clitest.NewFleet(t)
 	base := testFleet.Base.Configure(func(settings *config.Config) { settings.Upload = &remote.Settings }).Start()
 	station, directory := testFleet.AddNode("station", "station").Start(), writeMembers(t, 1)
 	clitest.WriteRandomFile(t, filepath.Join(directory, strings.Repeat(strings.Repeat("d", 200)+"/", 5), "long"), 1)
 	station.Send("--set", directory)
 	station.Visit(base)
-	clitest.WaitUntil(t, "the upload has ended or failed", func() bool { return base.GetStatus().UnarchivedFiles == 0 || hasUploadWarning(base) })
+	clitest.WaitUntil(t, "both members are archived", func() bool { return base.GetStatus().UnarchivedFiles <= 1 })
+	base.Kill()
+	base.Start()
+	station.Send(clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "later"), 1))
+	station.Visit(base)
+	clitest.WaitUntil(t, "the later file is archived", func() bool { return base.GetStatus().UnarchivedFiles <= 1 })
 	if _, exists := remote.ReadFiles()["files/station/run/COMPLETE"]; exists {
-		t.Error("the remote has the marker, expected none while a member is only in versions/late")
+		t.Fatal("the remote has the marker, expected none while a member is only in versions/late")
 	}
+	requireProgress(t, base, "/long is in versions/ after a path conflict")
+
+	station.Send("--again", "--root", filepath.Dir(directory), clitest.WriteRandomFile(t, filepath.Join(directory, "COMPLETE"), 1))
+	station.Visit(base)
+	clitest.WaitUntil(t, "both markers are archived", func() bool { return base.GetStatus().UnarchivedFiles == 0 })
 }

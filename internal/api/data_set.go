@@ -25,7 +25,7 @@ type MissingMember struct {
 	ID    string          `json:"id"`
 	Path  Path            `json:"path"`
 	State fleet.FileState `json:"state"`
-	// HasPathConflict reports that the base has the member only in its versions directory.
+	// HasPathConflict reports that the base or the upload's remote has the member only in its versions directory.
 	HasPathConflict bool `json:"path_conflict,omitempty"`
 }
 

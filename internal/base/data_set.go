@@ -56,7 +56,11 @@ func (s *Service) addDataSet(file *api.File, encoded string) {
 	if !isMarker {
 		return
 	}
-	missing, station := s.listMissingMembers(set), fleet.ComputeNodeID(file.Station)
+	var refused custody.IDSet
+	if file.AwaitsArchive {
+		refused = set.Required.Intersect(s.store.ListRefusedUploads())
+	}
+	missing, station := s.listMissingMembers(set).Union(refused), fleet.ComputeNodeID(file.Station)
 	var problems custody.IDSet
 	if !missing.IsEmpty() {
 		lostIDs := slices.Collect(maps.Keys(s.readExceptions().isLost))
@@ -65,7 +69,7 @@ func (s *Service) addDataSet(file *api.File, encoded string) {
 	var undelivered *undeliveredList
 	role.AddDataSet(file, set, missing, problems, func(id manifest.FileID) api.MissingMember {
 		if entry, _ := s.history.GetEntry(id); entry != nil { // After an error the ID names it.
-			return api.MissingMember{Path: api.Path(entry.Path), State: fleet.FileDelivered, HasPathConflict: entry.Outcome == history.Conflict}
+			return api.MissingMember{Path: api.Path(entry.Path), State: fleet.FileDelivered, HasPathConflict: entry.Outcome == history.Conflict || refused.Contains(id)}
 		}
 		if undelivered == nil {
 			undelivered = s.readUndelivered(history.Filter{Station: station})

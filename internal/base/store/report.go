@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"courier/internal/base/store/delivery"
+	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/history"
@@ -34,6 +35,9 @@ type Summary struct {
 	NotifyErr       error
 	UnnotifiedFiles int
 }
+
+// ListRefusedUploads returns the files that the uploader has archived under another name, because the remote refuses their paths.
+func (s *Store) ListRefusedUploads() custody.IDSet { return s.notifier.ListRefused() }
 
 // GetSummary examines only the files that are on their way to delivery.
 func (s *Store) GetSummary() Summary {

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"golang.org/x/crypto/ssh/knownhosts"
+	"golang.org/x/text/encoding/unicode"
 
 	"courier/internal/base/store/upload"
 	"courier/internal/base/uploader/uploadertest"
@@ -51,6 +52,16 @@ func TestSFTPRefusesAnUnverifiedHostAndExplainsEachMistake(t *testing.T) {
 	x.Settings.URL += "/unmounted"
 	x.expectUnavailable("find the directory")
 	x.expectFiles()
+}
+
+func TestSFTPReadsACredentialFileInUTF16(t *testing.T) {
+	x := newRemoteTest(t, uploadertest.StartOpenSSH(t))
+	key, err := os.ReadFile(x.Settings.IdentityFile)
+	requireSuccess(t, err)
+	key, err = unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(key)
+	requireSuccess(t, errors.Join(err, os.WriteFile(x.Settings.IdentityFile, key, 0o600)))
+	x.upload(x.deliver("a", "1"))
+	x.expectFiles("files/north/a", "1")
 }
 
 func TestSFTPUsesAsFewConnectionsAndSessionsAsTheServerAllows(t *testing.T) {

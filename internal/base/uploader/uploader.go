@@ -116,6 +116,10 @@ func (u *Uploader) UploadFile(ctx context.Context, file upload.Notification, rep
 		err = u.uploadAs(ctx, file, name[0], name[1], false)
 		if !errors.Is(err, transfer.ErrSuperseded) && !errors.Is(err, transfer.ErrInvalidName) {
 			break
+		} else if name[0] == currentRoot && errors.Is(err, transfer.ErrInvalidName) && file.RecordRefusal != nil {
+			if err := file.RecordRefusal(); err != nil {
+				return fmt.Errorf("record that the remote refuses the path: %w", err)
+			}
 		}
 		u.options.Logger.Warn("file goes to versions/late on the remote", "file", file.ID, "path", file.Path, "reason", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"courier/internal/custody"
 	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
@@ -74,6 +75,7 @@ func (r *run) uploadDirectly(ctx context.Context, file Notification) (err error)
 	if file.IsMissing || r.archival.archived.Contains(file.ID) { // A crash has preceded the removal.
 		return nil
 	}
+	file.RecordRefusal = func() error { return r.refused.AddIDs(custody.NewIDSet(file.ID)) }
 	r.withoutLock(func() {
 		var rivals []*history.Entry
 		if file.IsCurrent {

@@ -138,6 +138,7 @@ func (n *Notifier) startRun(ctx context.Context, id manifest.FileID, retryDelay 
 	r := &run{Notifier: n, id: id, retryDelay: retryDelay, ended: make(chan struct{}), monitor: &vfs.ChangeMonitor{}}
 	var loadBytes int64
 	if entry, _ := n.history.GetEntry(id); entry != nil { // The run reports an error.
+		n.releaseMarkersOfPath(entry.PathKey())
 		if isHeld, err := n.holdIfMarker(entry); err != nil {
 			n.retries.recordFailure(id, retryDelay, 0)
 			n.lastErr = fmt.Errorf("file %s: %w", id, err)

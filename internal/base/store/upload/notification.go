@@ -21,9 +21,11 @@ type Notification struct {
 	// IsMissing reports that Destination did not exist just before the notification. Otherwise, a notification
 	// that succeeds archives the file.
 	IsMissing bool
-	// The next two fields are set only for [Direct]. MayConflict reports that an earlier file had an ancestor of the path, or was below it.
+	// The next three fields are set only for [Direct]. MayConflict reports that an earlier file had an ancestor of the path, or was below it.
 	MayConflict bool
 	IsDelivered func(manifest.FileID) bool
+	// RecordRefusal durably notes that the remote refuses the file's path. It precedes the upload under another name.
+	RecordRefusal func() error
 }
 
 // An environment and a remote's names cannot hold NUL.

@@ -70,6 +70,7 @@ type Notifier struct {
 	lifetime   context.Context
 	status     atomic.Pointer[Status]
 
+	refused           idfile.Set
 	runEnded          concurrency.Signal
 	archivalSaveMutex sync.Mutex // taken before mutex
 
@@ -153,7 +154,7 @@ func (n *Notifier) Start(workers *sync.WaitGroup) error {
 		return err
 	}
 	n.file, n.notified, n.reported, n.isSaved = file, notified, notified, true
-	if err := errors.Join(n.archival.openSets(n, notified, exists), n.loadUploadCopies()); err != nil {
+	if err := errors.Join(n.archival.openSets(n, notified, exists), n.loadUploadCopies(), n.refused.OpenFile(n.deliveries.LocateIDFile(refusedFileName))); err != nil {
 		return err
 	}
 	workers.Go(func() { n.dispatchRuns(n.lifetime) })

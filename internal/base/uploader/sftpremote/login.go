@@ -15,6 +15,8 @@ import (
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
 	"golang.org/x/crypto/ssh/knownhosts"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"courier/internal/config"
 )
@@ -72,7 +74,11 @@ func loadLogin(settings config.Upload, user, address string) (*login, error) {
 
 func readText(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
-	return bytes.TrimPrefix(content, []byte("\ufeff")), err
+	if err != nil {
+		return nil, err
+	}
+	content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	return content, err
 }
 
 // selectFiles returns configured, or else those of defaults that exist.
