@@ -37,6 +37,7 @@ type faultAction struct {
 type faultState struct {
 	actions                              []faultAction // sorted by time
 	killCount, pauseCount, fullDiskCount int
+	hasLostStore                         bool
 }
 
 func planFaultActions(faults []scenario.Fault, nodeIndex int) []faultAction {
@@ -139,6 +140,7 @@ func (n *node) applyLastingEffects(fault scenario.Fault) {
 		n.faults.actions, n.offers, n.instrument = nil, newOfferQueue(nil, n.index), instrument{}
 	case scenario.FaultWipe, scenario.FaultRollback:
 		n.acks.removePending(n.acks.listPending())
+		n.faults.hasLostStore = true
 	case scenario.FaultClockSkew:
 		n.control.StepWallClock(convertSeconds(fault.Value))
 	default:

@@ -160,8 +160,9 @@ func (n *node) extractDirectory(archive fs.FS, expectedAddress string) error {
 
 // findFreeAddresses returns distinct loopback addresses.
 func findFreeAddresses(count int) (addresses []string, err error) {
+	host := chooseLoopbackHost()
 	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
 		if err != nil {
 			return nil, err
 		}
@@ -209,21 +210,27 @@ func (n *node) waitForVoters(ctx context.Context) error {
 	})
 }
 
-// recordFinalMemberState records the member's tree once that is complete. On several machines the leader may have stopped by then.
+// recordFinalMemberState records the member's tree once that has every delivered file. The checker reports what it lacks after
+// the timeout. On several machines the leader may stop meanwhile, so each member first waits for the others.
 func (n *node) recordFinalMemberState(ctx context.Context) error {
 	if !n.isUp() || n.faults.fullDiskCount > 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	_ = n.pollGroup(ctx, func(group api.Group) bool { // After a timeout, the checker reports the files that the tree lacks.
-		return slices.ContainsFunc(group.Members, func(m api.GroupMember) bool {
-			return m.Name == n.Name && m.LagCommands == 0 && m.LackingFiles == 0 && !m.IsCopying
+	status, statusErr := n.client.GetLocalStatus(ctx)
+	_ = n.pollGroup(ctx, func(group api.Group) bool {
+		return !slices.ContainsFunc(group.Members, func(m api.GroupMember) bool {
+			return m.IsReachable && (m.LagCommands > 0 || m.LackingFiles > 0 || m.IsCopying)
 		})
 	})
-	status, statusErr := n.client.GetLocalStatus(ctx)
-	if err := n.uplink.collectDeliveries(n.nowSeconds); err != nil {
-		return err
+	for ; ; time.Sleep(maxPollInterval) {
+		if err := n.uplink.collectDeliveries(n.nowSeconds); err != nil {
+			return err
+		}
+		if n.uplink.recordedCount.Load() >= int64(status.DeliveredFiles) || n.faults.hasLostStore || ctx.Err() != nil {
+			break
+		}
 	}
 	if statusErr == nil {
 		n.recordStatus(status)

@@ -7,3 +7,6 @@ func readMachineUsage(string) part.Usage { return part.Usage{} }
 
 // readProcessCPUSeconds returns 0: macOS has no /proc.
 func readProcessCPUSeconds(int64) float64 { return 0 }
+
+// chooseLoopbackHost returns the only one that macOS has.
+func chooseLoopbackHost() string { return "127.0.0.1" }

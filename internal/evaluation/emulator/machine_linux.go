@@ -2,6 +2,7 @@ package emulator
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strconv"
 	"strings"
@@ -54,4 +55,9 @@ func readProcessCPUSeconds(processID int64) float64 {
 	const user, system = 11, 12 // after the name, which may have spaces
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID))
 	return float64(sumFields(strings.Fields(string(text[strings.LastIndexByte(string(text), ')')+1:])), user, system)) / ticksPerSecond
+}
+
+// chooseLoopbackHost returns a random host, whose free ports no other socket is likely to take.
+func chooseLoopbackHost() string {
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 }

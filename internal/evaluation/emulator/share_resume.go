@@ -78,8 +78,10 @@ func (n *node) replayEvents(events []audit.Event) (isDestroyed bool) {
 		case event.Accepted != nil:
 			acceptedPaths[event.Accepted.Path] = true
 			n.followAck(event.Accepted.ID)
-		case event.Delivered != nil && n.emulation.KeepDelivered:
-			n.uplink.keptPaths[n.uplink.locateFile(event.Delivered.Path)] = true
+		case event.Delivered != nil:
+			if n.uplink.recordedCount.Add(1); n.emulation.KeepDelivered {
+				n.uplink.keptPaths[n.uplink.locateFile(event.Delivered.Path)] = true
+			}
 		case event.Acked != nil:
 			n.acks.removePending([]string{event.Acked.ID})
 		case event.Fault != nil || event.Recovery != nil:

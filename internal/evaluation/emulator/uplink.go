@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +20,7 @@ import (
 // uplink takes the files out of the base's output tree. It is safe for concurrent use.
 type uplink struct {
 	base          *node
+	recordedCount atomic.Int64
 	mutex         sync.Mutex
 	keptPaths     map[string]bool          // verified files that remain in the output tree
 	prefixReaders map[string]*prefixReader // by STATION/PATH
@@ -80,6 +82,7 @@ func (u *uplink) recordDelivery(path, outputPath string, seconds float64) error 
 	}
 	delivered, err := describeFile(path, outputPath)
 	if err == nil {
+		u.recordedCount.Add(1)
 		e.history.addEvent(audit.Event{TimeSeconds: seconds, Node: u.base.Name, Delivered: &delivered})
 	}
 	return err

@@ -212,11 +212,17 @@ func (c *Checker) checkDelivery(base *nodeState, delivered File) {
 	delete(file.station.sources, file)
 }
 
-// checkTree judges a member of a base group once every file is delivered. One that has lost its store cannot get the
+// checkTree compares a member's tree with the deliveries that any member has reported. One that has lost its store cannot get the
 // files that the emulator has taken from the other trees.
 func (c *Checker) checkTree(member *nodeState) {
-	if c.deliveredCount == c.totals.AcceptedFiles && member.treeFileCount < c.deliveredCount && !member.hasLostStore {
-		c.addViolation("replication", "%d of the %d delivered files have appeared in its tree", member.treeFileCount, c.deliveredCount)
+	expectedCount := 0
+	for _, node := range c.nodes {
+		if node.Role == scenario.RoleBase {
+			expectedCount = max(expectedCount, node.status.DeliveredFiles)
+		}
+	}
+	if member.treeFileCount < expectedCount && !member.hasLostStore {
+		c.addViolation("replication", "%d of the %d delivered files have appeared in its tree", member.treeFileCount, expectedCount)
 	}
 }
 
