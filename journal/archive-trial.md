@@ -22,6 +22,7 @@ Each row but the last has a test that fails without its fix. Most are in `test/d
 | "1224 of 1,224", and `recover` spoke of a hook at a base with `[upload]` | | Reworded. |
 
 Conflicts have no index by ID in the history. A marker is checked after every batch, so the base reads each member's entry once, and only if the history has any conflict.
+With one, a set of 30,000 files was delivered in 9 s and on an SFTP server after 18 s, and `files --sets` took 0.12 s after a restart.
 I first wanted an overtaken marker to wait for its members too. A member that is lost with its station's store is never reported, so such a marker would stay on relays for ever.
 
 ## Open
@@ -29,14 +30,14 @@ I first wanted an overtaken marker to wait for its members too. A member that is
 | Find | What stands in the way |
 | --- | --- |
 | The first marker stays while a second set replaces its members | The base would have to move it in the same intent as the member, on every group member, and delete it on the remote. A hook has no call for a deletion. One corrected file would also remove the marker of a finished run for good, because a watch does not send an unchanged marker again. |
+| `@cert-authority *` does not cover a port other than 22, as it does for `ssh` | The library matches the port apart from the pattern. It refuses the host, and `[HOST]:PORT` works. |
 
-It has a test with `knownbug.Expect`. These surprised me, and are as documented or harmless:
+Both have a test with `knownbug.Expect`. These surprised me, and are as documented or harmless:
 
 - A base of 0.4.0 that gets a marker warns `store_error`, with "upgrade this node" in its own message. The station shows only the code, and calls the marker `in_transit`.
 - The base shows "9 of 12" only once it has the marker, which a cut contact tends to leave behind. The station always shows it.
 - After a restore, an imported marker gets `set_completed` with `imported`, although the members are not on the new disk.
 - The backlog chart's shading ignores overdue stations. The tile and the grid give their age.
-- `@cert-authority *` does not cover a port other than 22, although it does for `ssh`. The library refuses the host, and `[HOST]:PORT` works.
 - A full SFTP server is reported as `SSH_FX_FAILURE`, which is all that it says. `verify` lists the files that `remove_local` has deleted as missing.
 
 ## What held
