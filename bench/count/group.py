@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures a base group on real processes: group.py BINARY MEASUREMENT [SCALE]
 
-throughput  a single base, a group of one and a group of three receive a station's backlog
+throughput  a single base, a group of one and a group of three receive a station's backlog; RATE=1gbit limits the leader's network
 failover    seconds from the leader's death, pause or partition to the next delivery, under load
 acks        the time to the ack of one small file under load, with a healthy, a dead and a slow follower
 catch-up    a new member copies large or small files while deliveries continue, unlimited and at 1 Gbit/s
@@ -19,6 +19,7 @@ import sys
 import tempfile
 import threading
 import time
+import tomllib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -30,7 +31,7 @@ from scale_harness import BINARY, NODES, WORK_DIRECTORY, Node, allocate_port, me
 
 SCALE = float(sys.argv[3]) if len(sys.argv) > 3 else 1
 FIRST_USER_ID = 61000
-WORKLOADS = {"1kB": (60_000, 1000), "100kB": (8000, 100_000), "1.5MB": (600, 1_500_000), "250MB": (4, 250_000_000)}
+WORKLOADS = {"1kB": (60_000, 1000), "100kB": (8000, 100_000), "1.5MB": (600, 1_500_000), "15MB": (80, 15_000_000), "250MB": (4, 250_000_000)}
 MEMORY_DIRECTORY = Path(tempfile.mkdtemp(prefix="courier-group-", dir="/dev/shm"))
 
 
@@ -115,6 +116,15 @@ def deliver_backlog(station: Node, leader: Member) -> None:
     station.call_api("wait", "delivered")
 
 
+def limit_network(leader: Member, rate: str) -> None:
+    """Limits what the leader receives from stations, and what it sends to its followers."""
+    group_address = tomllib.loads((leader.directory / "courier.toml").read_text())["group_listen"]
+    run_program("tc qdisc add dev lo root handle 1: htb")
+    for index, (direction, address) in enumerate([("dport", leader.address), ("sport", group_address)], 1):
+        run_program(f"tc class add dev lo parent 1: classid 1:{index} htb rate {rate} burst 512kb cburst 512kb quantum 65536")
+        run_program(f"tc filter add dev lo parent 1: protocol ip u32 match ip {direction} {address.split(':')[1]} 0xffff flowid 1:{index}")
+
+
 def measure_throughput() -> None:
     for workload in os.environ.get("WORKLOADS", " ".join(WORKLOADS)).split():
         for label, member_count, has_log in ("single", 1, False), ("one", 1, True), ("three", 3, True):
@@ -123,8 +133,13 @@ def measure_throughput() -> None:
             file_count, total_bytes = send_backlog(station, workload)
             wait_until(lambda: station.measure_cpu_percent(0.3) < 10, 120)
             os.sync()
+            if rate := os.environ.get("RATE"):
+                limit_network(leader, rate)
             seconds = measure_seconds(lambda: deliver_backlog(station, leader))
-            print_figures(f"{workload} {label}", seconds=seconds, files_per_s=int(file_count / seconds), mb_per_s=int(total_bytes / seconds / 1e6),
+            complete_seconds = seconds + measure_seconds(lambda: wait_until(lambda: not any(member["lacking_files"] for member in leader.get_group()["members"]), 300))
+            if rate:
+                run_program("tc qdisc del dev lo root")
+            print_figures(f"{workload} {label}", seconds=seconds, until_copied_s=complete_seconds, files_per_s=int(file_count / seconds), mb_per_s=int(total_bytes / seconds / 1e6),
                           cpu_s="+".join(f"{member.read_cpu_seconds():.1f}" for member in base.members), peak_mib=max(m.read_peak_mib() for m in base.members))
             remove_nodes()
 

@@ -128,7 +128,7 @@ def wait_for_leader() -> Member:
 def write_files() -> None:
     content = bytearray(os.urandom(3 << 20))
     for index in range(1 << 30):
-        Path(f"data/{index}.bin").write_bytes(os.urandom(6 << 20 if index % 100 == 0 else 100_000 if index % 10 == 0 else 500))
+        Path(f"data/{index}.bin").write_bytes(os.urandom(9 << 20 if index % 50 == 0 else 100_000 if index % 10 == 0 else 500))
         with open(f"data/{index // 200}.log", "ab") as file:
             file.write(os.urandom(10_000))
         if index % 30 == 0:

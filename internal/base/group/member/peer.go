@@ -47,10 +47,16 @@ type peer struct {
 	connection context.Context
 	// lastReport outlasts the connection, and err says what has ended that.
 	lastReport report
+	reportedAt time.Time
 	err        error
 	// incoming is the peer's own stream of messages, or nil.
 	incoming      context.Context
 	closeIncoming context.CancelFunc
+}
+
+// isResponsive reports whether p has missed no report, and has no error. It requires Member.mutex.
+func (p *peer) isResponsive() bool {
+	return p.report != nil && p.report.Error == "" && !p.report.IsCopying && time.Since(p.reportedAt) < reportInterval*5/4
 }
 
 // ensurePeer requires mutex. It returns nil for this member, and once the member has stopped.
@@ -133,7 +139,7 @@ func (m *Member) streamMessages(p *peer) error {
 			m.logger.Info("a member of the base group is reachable", "member", p.Name)
 		}
 		isNews := p.report == nil || p.report.ContactAddress != next.ContactAddress
-		if p.report, p.lastReport, p.connection, p.err = next, *next, ctx, nil; isNews {
+		if p.report, p.lastReport, p.reportedAt, p.connection, p.err = next, *next, time.Now(), ctx, nil; isNews {
 			m.notifyChange()
 		}
 		m.mutex.Unlock()
@@ -231,7 +237,7 @@ func (n network) ListPeers() (peers []mirror.Peer) {
 	defer n.mutex.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
 		if r := n.peers[id].report; r != nil && (n.view.hasMember(id) || r.ListsPeer) {
-			peers = append(peers, mirror.Peer{ID: id, CompleteIndex: r.CompleteIndex, IsLeader: r.IsLeader, IsSource: r.IsSource})
+			peers = append(peers, mirror.Peer{ID: id, CompleteIndex: r.CompleteIndex, IsLeader: r.IsLeader, IsSource: r.IsSource, IsResponsive: n.peers[id].isResponsive()})
 		}
 	}
 	return peers

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -24,12 +23,6 @@ const (
 	handoverTimeout = 2 * time.Second
 	// A member whose log is being synced repeats its heartbeats for up to maxSaveTime, so that a busy disk costs no election.
 	maxSaveTime = 10 * time.Second
-	// A member fetches only so many large files and segments ahead of their commits. A segment takes many descriptors, and a
-	// slow member would otherwise have all that the others have committed meanwhile.
-	maxFileFetchCount    = 16
-	maxSegmentFetchCount = 8
-	// A member that is copying the directories fetches content ahead only if the leader has asked this often, and so needs it.
-	urgentRequestCount = 3
 )
 
 var (
@@ -67,15 +60,6 @@ type replicaRun struct {
 type sentHeartbeat struct {
 	body   []byte
 	sentAt time.Time
-}
-
-type fetchKey struct{ term, number uint64 }
-
-type fetch struct {
-	requestCount int
-	requestedAt  time.Time
-	isRunning    bool
-	isCopyAhead  bool
 }
 
 func (m *Member) runReplica(ctx context.Context) error {
@@ -282,48 +266,6 @@ func (m *Member) publishView(next view) {
 		m.logger.Info("the base group has a leader", "leader", leader.Name)
 	}
 	m.notifyChange()
-}
-
-func (r *replicaRun) startFetches(requests []group.ContentRequest, isCopying bool) {
-	if len(requests) == 0 {
-		return
-	}
-	maps.DeleteFunc(r.fetches, func(_ fetchKey, f *fetch) bool { return !f.isRunning && time.Since(f.requestedAt) > handoverTimeout })
-	freeCountByIsCopyAhead := map[bool]int{true: maxFileFetchCount, false: maxSegmentFetchCount}
-	for _, f := range r.fetches {
-		if f.isRunning {
-			freeCountByIsCopyAhead[f.isCopyAhead]--
-		}
-	}
-	for _, request := range requests {
-		key := fetchKey{request.Term, request.Number}
-		f := cmp.Or(r.fetches[key], &fetch{isCopyAhead: mirror.IsCopyAhead(request.Description)})
-		r.fetches[key], f.requestCount, f.requestedAt = f, f.requestCount+1, time.Now()
-		if f.isRunning || isCopying && f.requestCount < urgentRequestCount || freeCountByIsCopyAhead[f.isCopyAhead] <= 0 {
-			continue
-		}
-		f.isRunning = true
-		freeCountByIsCopyAhead[f.isCopyAhead]--
-		r.tasks.Go(func() {
-			err := r.mirror.FetchContent(r.Member.lifetime, request.Description)
-			r.reportFetch(request, err)
-			_ = r.callReplica(r.lifetime, func(replica *group.Replica) error {
-				if f.isRunning = false; err == nil {
-					replica.ConfirmContent(request)
-				}
-				return nil
-			})
-		})
-	}
-}
-
-func (r *replicaRun) reportFetch(request group.ContentRequest, err error) {
-	if errors.Is(err, mirror.ErrDamagedContent) {
-		r.logger.Warn("the leader has sent damaged content", "error", err)
-		r.mirror.ReportDamage(r.lifetime, request.From, request.Description)
-	} else if err != nil && r.lifetime.Err() == nil {
-		r.logger.Debug("cannot fetch content ahead of its commit", "error", err)
-	}
 }
 
 // consensus implements [mirror.Group].

@@ -51,13 +51,18 @@ func (m *Mirror) FetchContent(ctx context.Context, description []byte) error {
 	if err != nil {
 		return err
 	} else if c.kind == commandBarrier {
-		return m.fetchAhead(ctx, blob{c.id, c.sizeBytes, c.body})
+		return m.fetchAhead(ctx, blob{c.id, c.sizeBytes, c.body}, rankLeaderFirst)
 	}
 	return m.stageSegment(ctx, c, 0)
 }
 
-// IsCopyAhead reports whether description is that of a large file, for which no other command waits.
-func IsCopyAhead(description []byte) bool { return commandKind(description[0]) == commandBarrier }
+// GetCopyAheadBytes returns 0 unless description is that of a large file, for which no other command waits.
+func GetCopyAheadBytes(description []byte) int64 {
+	if c, err := decodeCommand(description); err == nil && c.kind == commandBarrier {
+		return c.sizeBytes
+	}
+	return 0
+}
 
 // ReportDamage tells the leader that [Mirror.FetchContent] has failed with [ErrDamagedContent].
 func (m *Mirror) ReportDamage(ctx context.Context, leader group.MemberID, description []byte) {
@@ -152,7 +157,7 @@ func (m *Mirror) stageSegment(ctx context.Context, c command, index uint64) erro
 
 func (m *Mirror) fetchSegment(ctx context.Context, c command) error {
 	encoded := make([]byte, c.sizeBytes)
-	if err := m.fetchFiles(ctx, []serial{c.id}, segmentSuffix, func(_ int, source io.Reader) error {
+	if err := m.fetchFiles(ctx, []serial{c.id}, segmentSuffix, rankLeaderFirst, func(_ int, source io.Reader) error {
 		if _, err := io.ReadFull(source, encoded); err != nil || c.describesSegment(encoded) {
 			return err
 		}
@@ -205,7 +210,7 @@ func (m *Mirror) stagePacked(operations []*operation) (err error) {
 
 // stageBlobs keeps the blobs that it has got, also after an error.
 func (m *Mirror) stageBlobs(ctx context.Context, operations []*operation) error {
-	err := m.fetchBlobs(ctx, operations)
+	err := m.fetchBlobs(ctx, operations, rankLeaderFirst)
 	for _, o := range operations {
 		if err == nil && m.layout.isDelivery(o) {
 			err = m.linkOrCopy(m.layout.locateContent(o.content, blobSuffix), m.layout.locateContent(o.content, stagedSuffix))
@@ -224,7 +229,7 @@ func syncAndClose(files []vfs.File) error {
 }
 
 func (m *Mirror) stageCopiedBlob(ctx context.Context, o *operation) error {
-	if err := m.fetchAhead(ctx, o.getBlob()); err != nil {
+	if err := m.fetchAhead(ctx, o.getBlob(), rankFollowersFirst); err != nil {
 		return err
 	}
 	path := m.layout.locateContent(o.content, blobSuffix)
@@ -270,21 +275,21 @@ func (m *Mirror) copyFile(sourcePath, path string) ([]byte, error) {
 }
 
 // fetchAhead shares the fetch of b with any concurrent call.
-func (m *Mirror) fetchAhead(ctx context.Context, b blob) error {
+func (m *Mirror) fetchAhead(ctx context.Context, b blob, rank peerRank) error {
 	_, err, _ := m.fetches.Do(b.id.String(), func() (any, error) {
-		return nil, m.fetchBlobs(ctx, []*operation{{content: b.id, sizeBytes: b.sizeBytes, digest: b.digest, mode: 0o600}})
+		return nil, m.fetchBlobs(ctx, []*operation{{content: b.id, sizeBytes: b.sizeBytes, digest: b.digest, mode: 0o600}}, rank)
 	})
 	return err
 }
 
 // fetchBlobs fetches those of operations that the member lacks, with one request to each peer.
-func (m *Mirror) fetchBlobs(ctx context.Context, operations []*operation) error {
+func (m *Mirror) fetchBlobs(ctx context.Context, operations []*operation, rank peerRank) error {
 	operations = slices.DeleteFunc(slices.Clone(operations), func(o *operation) bool { return m.renewBlob(o.content) })
 	ids, files := make([]serial, len(operations)), make([]vfs.File, len(operations))
 	for index, o := range operations {
 		ids[index] = o.content
 	}
-	err := m.fetchFiles(ctx, ids, blobSuffix, func(index int, source io.Reader) error {
+	err := m.fetchFiles(ctx, ids, blobSuffix, rank, func(index int, source io.Reader) error {
 		o, digest := operations[index], sha256.New()
 		path := m.layout.locateContent(o.content, blobSuffix)
 		file, err := m.writeFile(path, io.TeeReader(source, digest), o.sizeBytes, o.mode, o.modTime)
@@ -305,11 +310,21 @@ func (m *Mirror) fetchBlobs(ctx context.Context, operations []*operation) error 
 	return cmp.Or(syncErr, err)
 }
 
-// fetchFiles asks the peers, the leader first, for files of their content directories, until receive has succeeded for each
+// A peerRank reports whether to ask a peer before the others.
+type peerRank func(Peer) bool
+
+func rankLeaderFirst(p Peer) bool { return p.IsLeader }
+
+// rankFollowersFirst spares the leader's network, for a blob that a majority has.
+func rankFollowersFirst(p Peer) bool { return !p.IsLeader && p.IsResponsive }
+
+// fetchFiles asks the peers for files of their content directories, until receive has succeeded for each
 // or this member's disk has failed.
-func (m *Mirror) fetchFiles(ctx context.Context, ids []serial, suffix string, receive func(index int, source io.Reader) error) error {
+func (m *Mirror) fetchFiles(ctx context.Context, ids []serial, suffix string, rank peerRank, receive func(index int, source io.Reader) error) error {
 	peers := m.options.Peers.ListPeers()
-	slices.SortStableFunc(peers, func(a, b Peer) int { return compareBools(b.IsLeader, a.IsLeader) })
+	slices.SortStableFunc(peers, func(a, b Peer) int {
+		return cmp.Or(compareBools(rank(b), rank(a)), compareBools(b.IsLeader, a.IsLeader))
+	})
 	missing, isReceived := missingContent{cause: errors.New("no other member has sent it")}, make([]bool, len(ids))
 	for _, peer := range peers {
 		var lacking []int

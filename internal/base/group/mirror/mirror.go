@@ -40,6 +40,8 @@ type Peer struct {
 	CompleteIndex uint64
 	// IsSource reports that it has applied the commands of its present leader, and so can export its directories.
 	IsLeader, IsSource bool
+	// IsResponsive reports that a request will probably not stall.
+	IsResponsive bool
 }
 
 // Peers is the network.
