@@ -32,6 +32,12 @@ have changed, so a member that returns does not get again what its own programs 
 
 The first design needed no change in the delivery code, but spent its time on goroutine stacks and on copying the packed bytes. Commands in flight must not overtake each other, so the core got `ProposeInOrder`.
 
+## Large files
+
+On separate machines a group reached 38% of a single base, because the leader sent every byte twice. A commit needs only one follower, so the other now ignores the leader's request, and fetches
+the file from the first when its delivery comes. That needed no new message. With the leader limited to 1 Gbit/s each way, files of 15 MB went from 60 to 103 MB/s, against 119 for a single base.
+The second follower steps in when the first misses a report, falls behind, or is slower than 32 MiB/s. A streaming chain would not lag by one file, but a paused first follower would stall it.
+
 ## What the tests found
 
 `mirror_test.go` runs random operations on three in-memory disks with crashes, and compares them with one disk. `test/simulation -enable base-group` runs three real daemons under the checker of the promises.
@@ -41,6 +47,7 @@ The first design needed no change in the delivery code, but spent its time on go
 | A deposed leader had created a directory without syncing it. Later deliveries into it were lost at a power cut. | simulation | A member syncs each ancestor once for each run. |
 | The history of pushes was in the node directory, so a new leader reused its counters. | simulation | It is in the store. |
 | A file that the hook had taken stayed in the followers' trees forever. | reading the simulation's checker | `ReportRemoval` |
+| A leader had linked an old version into `versions/` and died before the commit. In its next term the link existed, so the followers lost that version. | simulation, 1 of 400 seeds | An existing link is proposed too. |
 | A directory was removed before the rename out of it was durable. | model | a sync between them |
 | A removal that nobody waited for overtook a later link. | model | The link waits for it. |
 | An interrupted copy was continued from a member with an older state. | model | The checkpoint keeps the attempted index. |
@@ -52,10 +59,11 @@ The first design needed no change in the delivery code, but spent its time on go
 
 ## What stands in the way
 
-- **The leader sends every byte twice.** Where its network is the limit, a group of three reaches half of a single base. A chain, in which the second follower fetches from the first, would lift that.
-  But a slow first follower then delays every ack, unless the second gives up on it within milliseconds. It needs only a new request, which an older member refuses.
+- **The leader sends files below 8 MiB twice.** Deferring those too would let a slow follower delay every ack.
 - **Each member creates each file.** On one machine the three share a disk and its journal, so figures from there understate a real group.
 - A copy of everything onto a tree that is not empty removes nothing from the content areas, and can bring back files that were taken.
 - The leader sees a contact that a follower has forwarded as coming from that follower, so a link's `hosts` do not match it.
 - Pushes to the base are refused, because they would change only the leader. A rollout from member to member would need its own trial.
+- The simulation's checker still reports a repeated appearance in about 1 of 200 seeds with a lost member disk (1218 and 1365). In one, the new member copies a deposed leader's link in `versions/` as a separate file, and the
+  committed link then replaces it. In the other, two versions have the same bytes and time, and the checker seems to confuse them.
 - Some seeds of the simulation with a group take another course when they run after other seeds. The cause is unknown, so replay a failure with the same `-seed` and `-trials`.

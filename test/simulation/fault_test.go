@@ -21,6 +21,7 @@ type faultState struct {
 	// hasDamagedBackup reports that the backup may have a flipped byte.
 	hasDamagedBackup           bool
 	hadIndexDamage             bool
+	indexFlipCount             int
 	damagedPaths               []string
 	fullUntil                  time.Time
 	isFull                     bool
@@ -144,6 +145,7 @@ func (m *machine) damageIndex() {
 			m.trial.requireSuccess(m.disk.Remove(path))
 		} else {
 			m.flipByte(path)
+			m.indexFlipCount++
 		}
 	}
 	m.recordListing()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -310,7 +311,9 @@ func (g *baseGroup) compareMembers() {
 		for _, m := range g.members {
 			actual := m.readSharedFiles(files)
 			for _, path := range slices.Concat(slices.Sorted(maps.Keys(actual)), slices.Sorted(maps.Keys(expected))) {
-				if (actual[path] == nil) != (expected[path] == nil) || !bytes.Equal(actual[path], expected[path]) {
+				// A repair appends the damaged entries, and leaves the flipped bytes on their member.
+				hasFlips := strings.HasSuffix(path, "/index.log") && countDifferentBytes(actual[path], expected[path]) <= g.countIndexFlips()
+				if (actual[path] == nil) != (expected[path] == nil) || !bytes.Equal(actual[path], expected[path]) && !hasFlips {
 					differences = errors.Join(differences, fmt.Errorf("%s has %d bytes at member %s (exists: %t), and %d at the leader %s (exists: %t)",
 						path, len(actual[path]), m.memberKey.Name, actual[path] != nil, len(expected[path]), g.base.memberKey.Name, expected[path] != nil))
 				}
@@ -327,6 +330,26 @@ func (g *baseGroup) compareMembers() {
 			}
 		})
 	}
+}
+
+func (g *baseGroup) countIndexFlips() (count int) {
+	for _, m := range g.members {
+		count += m.indexFlipCount
+	}
+	return count
+}
+
+// countDifferentBytes returns [math.MaxInt] if the lengths differ.
+func countDifferentBytes(first, second []byte) (count int) {
+	if len(first) != len(second) {
+		return math.MaxInt
+	}
+	for index := range first {
+		if first[index] != second[index] {
+			count++
+		}
+	}
+	return count
 }
 
 func (m *machine) readSharedFiles(files member.Files) map[string][]byte {

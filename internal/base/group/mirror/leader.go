@@ -257,10 +257,17 @@ func (t tree) Link(oldPath, newPath string) error {
 		return err
 	}
 	err := t.local.Link(oldPath, newPath)
-	if err == nil {
+	// A link that exists may be from an earlier term, which has ended before its commit.
+	if err == nil || errors.Is(err, fs.ErrExist) && t.areSameFile(oldPath, newPath) {
 		t.submitLater(&operation{kind: kindLink, name: n, other: source})
 	}
 	return err
+}
+
+func (f *FS) areSameFile(firstPath, secondPath string) bool {
+	first, firstErr := f.disk.Lstat(firstPath)
+	second, secondErr := f.disk.Lstat(secondPath)
+	return firstErr == nil && secondErr == nil && vfs.IsSameFile(first, second)
 }
 
 func (t tree) Remove(path string) error {

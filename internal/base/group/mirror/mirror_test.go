@@ -372,3 +372,20 @@ func TestLostStateFileIsCopiedFromAnotherMember(t *testing.T) {
 	requireSuccess(t, w.machines[1].disk.Remove("/store/local"), w.machines[1].disk.SyncDirectory("/store")) // The copy has left it alone.
 	w.compareFiles(expected)
 }
+
+func TestLinkOfADeposedLeaderReachesTheOthersWhenItIsRepeated(t *testing.T) {
+	w := newWorld(t)
+	const path, versionPath = "/work/output/file", "/work/versions/1"
+	requireSuccess(t, deliverFile(w.fs, path, 1, []byte("old")), vfs.MkdirAllSynced(w.fs, "/work/versions", 0o755))
+	requireSuccess(t, w.leader.disk.Link(path, versionPath)) // Its command was never committed.
+	if err := w.fs.Link(path, versionPath); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("the repeated link has returned %v, expected %v", err, fs.ErrExist)
+	}
+	requireSuccess(t, stageFile(w.fs, "/work/staging/2", []byte("new")), w.fs.Rename("/work/staging/2", path))
+	w.waitUntilCurrent(w.machines...)
+	for _, m := range w.machines {
+		if content, err := vfs.ReadFile(m.disk, versionPath); string(content) != "old" {
+			t.Errorf("member %d has the version %q (%v), expected %q", m.id, content, err, "old")
+		}
+	}
+}
