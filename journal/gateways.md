@@ -1,5 +1,7 @@
 # Forecast a gateway as a queue, and keep its reservations short
 
+[Booking](booking-uplinks.md) has since replaced the fixed share of the queue and the order of the uplink.
+
 ## Problem
 A relay with a link to the base counted as a live path of unlimited speed. On `gateways-one`, where 40 vehicles reach 12 to 16 gateways
 whose uplinks differ a hundredfold and fail for up to 2 days, 0.4.0 takes 3.7 times the bound, and up to 9.1. Hourly samples of each

@@ -6,7 +6,7 @@ import (
 	"courier/internal/scheduler/forecast"
 )
 
-// journal/gateways.md has the effect of these values.
+// journal/booking-uplinks.md has the effect of these values.
 const (
 	// uplinkTrust is the probability that an uplink which is up has no long outage.
 	uplinkTrust = 0.95

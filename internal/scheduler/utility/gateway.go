@@ -6,7 +6,7 @@ import (
 	"courier/internal/scheduler/forecast"
 )
 
-// journal/gateways.md has the effect of these values.
+// journal/gateways.md and journal/booking-uplinks.md have the effect of these values.
 const (
 	// rivalUplinkHours is how much younger a file counts on an uplink if much faster gateways have it too.
 	rivalUplinkHours = 5
