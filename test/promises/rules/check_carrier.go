@@ -35,6 +35,11 @@ func (id *idState) wasAckedBetween(firstIndex, lastIndex int) bool {
 	})
 }
 
+// isAckedCarrier reports whether the present base has acked every member of id. A station that has lost its store may not have listed all.
+func (c *checker) isAckedCarrier(id *idState) bool {
+	return len(id.members) > 0 && id.members[0].file != nil && !c.hasStationLostStore(id.members[0].file) && id.wasAckedBetween(c.getNode(RoleBase).lossIndex, c.index)
+}
+
 // findCarrierExemption excuses the withdrawal w from a carrier only if it can excuse that for each unsettled member.
 func (c *checker) findCarrierExemption(w withdrawal) (exemption Exemption) {
 	for _, member := range w.piece.id.listUnsettledMembers(w.eventIndex) {
