@@ -252,3 +252,13 @@ func TestFaultsDuringAnImportNeverGiveThePathToAnOlderVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestImportedRepeatIsADuplicateWhileItsOriginalAwaitsTheHook(t *testing.T) {
+	x, original := newMemoryFixture(t), newSource(1, "a", 10)
+	repeat := newSource(2, "a", 10).withEdit(func(f *sourceFile) { f.SHA256, f.ModTime = original.SHA256, original.ModTime })
+	state := newAnsweredState(3, collectIDs(original, repeat))
+	state.archival = custody.Archival{HasHook: true, IsRequired: true}
+	x.restoreBase(state, testExport{rows: []*sourceFile{original, repeat}})
+	x.expectOutcome(original, history.Delivered)
+	x.expectOutcome(repeat, history.Duplicate)
+}

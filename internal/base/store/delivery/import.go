@@ -198,7 +198,11 @@ func (p *planner) classifyImport(row *history.Entry) error {
 		return err
 	}
 	archival := r.options.Restore.GetArchival()
-	mayBeDuplicate := !archival.IsAwaited(row.ID) && r.tree.IsAbsent(r.layout.GetVersionPath(row).String())
+	isAwaitedCopy := func(other *history.Entry) bool {
+		return other.IsImported && other.Outcome != history.Duplicate && archival.IsAwaited(other.ID)
+	}
+	needsOwnHook := archival.IsAwaited(row.ID) && !slices.ContainsFunc(in.Copies, isAwaitedCopy)
+	mayBeDuplicate := !needsOwnHook && r.tree.IsAbsent(r.layout.GetVersionPath(row).String())
 	if latest := in.Latest; mayBeDuplicate && latest != nil && latest.SHA256 == row.SHA256 {
 		mayBeDuplicate = r.tree.IsAbsent(r.layout.GetVersionPath(latest).String())
 		if info, err := r.fs.Lstat(r.layout.GetOutputPath(row).String()); mayBeDuplicate && err == nil && info.ModTime().Equal(latest.ModTime) {
