@@ -46,8 +46,8 @@ the import and both confirmations. It checks P2, P5 and progress.
 After a restore, no file of a station is delivered before one round trip to it. That was already true of every file that had left the station.
 A waiting file takes space in `staging/` and on relays, where an unconfirmed one was acked.
 If such files fill the relays, their successors pass slowly (2 of 1,200 simulated histories) or not at all, until the operator accepts the versions.
-A relay without any free space cannot carry the export either (1 of 1,500 histories with a lost station store; seed 7143 had 294 bytes free). A version list was a fact, and needed no quota.
-The fix would let an export exceed a relay's quota by one chunk. It is not built.
+A relay without any free space could not carry the export either (3 of 900 histories with a lost disk). A version list was a fact, and needed no quota.
+An export may therefore exceed a relay's quota by 8 MiB. A standing reserve would also have served relays of release 0.4.0, but breaks the rule that the oldest file fits.
 
 A base that had lost its whole history imported 1,000,000 rows in 18 s over loopback on tmpfs, on a loaded machine. The export was 40 MB.
 The peak RSS was 231 MiB at the station and 188 MiB at the base, or 652 MiB while that decoded every chunk at once.

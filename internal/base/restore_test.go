@@ -134,6 +134,23 @@ func (x restoreFleet) expectWarning(code string, isExpected bool) {
 	}
 }
 
+func TestExportPassesARelayThatIsFullOfHeldFiles(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		restore := x.backUpNode(x.base)
+		x.station.Send("held", 100_000, api.SendOptions{})
+		x.slow.Visit(x.station)
+		usedBytes := x.slow.GetCore().Node.Store.GetUsage().UsedBytes
+		x.slow.RestartWith(func(settings *config.Config) { settings.Quota = config.Size(usedBytes) })
+		restore()
+		x.slow.Visit(x.base)
+		x.confirmBase(api.Confirmation{})
+		x.slow.Visit(x.station, x.base)
+		if file := x.base.GetFile("held"); file.State != fleet.FileDelivered {
+			x.Errorf("the base lists %+v, expected a delivered file", file)
+		}
+	})
+}
+
 func TestRestoredBaseDoesNotListAForgottenDayAsEmpty(t *testing.T) {
 	runRestoreTest(t, func(x restoreFleet) {
 		x.sendText("recorded", "1")

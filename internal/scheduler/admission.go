@@ -112,6 +112,9 @@ func countPrefixBytes(offer Offer, resumable []piece.Range, indexes piece.IndexS
 func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, prefixBytes int64) bool {
 	s, header := c.scheduler, offer.Header
 	pieceBytes, held := estimatePieceBytes(header, offer.ManifestBytes), incoming
+	if overdraftBytes := header.ID.GetOverdraftBytes(); overdraftBytes > 0 { // It needs no more than k pieces, and no room beside it.
+		return s.usage.UsedBytes+s.incomingBytes+int64(admitted.Len())*pieceBytes-overdraftBytes <= s.usage.QuotaBytes
+	}
 	var strandedBytes int64
 	if f := s.inventory.find(header.ID); f != nil {
 		held, strandedBytes = held.Union(f.Indexes), s.countStrandedBytes(s.config.Self, f)

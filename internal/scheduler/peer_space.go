@@ -57,7 +57,7 @@ func (c *Contact) withholdAllForSpace() bool {
 	}
 	minBytes := int64(math.MaxInt64)
 	for _, chunk := range s.inventory.chunks {
-		if minBytes = min(minBytes, chunk.minStartBytes); minBytes <= c.space.freeBytes || c.mayContinueFile(chunk.id) {
+		if minBytes = min(minBytes, chunk.minStartBytes); minBytes <= c.space.freeBytes || c.mayContinueFile(chunk.id) || chunk.id.FileID(0).IsExport() {
 			return false
 		}
 	}
@@ -81,7 +81,7 @@ func (c *Contact) mayContinueFile(chunk custody.Chunk) bool {
 // withholdForSpace reports whether the peer is a relay that has no room to start f. If so, the
 // contact plans again when the peer has announced enough. Nothing is withheld that the peer would admit.
 func (c *Contact) withholdForSpace(f *File) bool {
-	if c.peer.Role != fleet.RoleRelay || f.getClaim().SizeBytes > c.getPeerQuota() || c.scheduler.getActiveSplit(f.ID, c.now) != nil {
+	if c.peer.Role != fleet.RoleRelay || f.ID.IsExport() || f.getClaim().SizeBytes > c.getPeerQuota() || c.scheduler.getActiveSplit(f.ID, c.now) != nil {
 		return false
 	}
 	sizeBytes, usableBytes := estimateStartBytes(f.Header), c.space.freeBytes

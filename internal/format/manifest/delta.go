@@ -50,6 +50,14 @@ func ParseUnusable(mark FileID) (id FileID, isMark bool) {
 // IsFile reports whether id names a version of a path, as opposed to a part, a bundle or a basis.
 func (id FileID) IsFile() bool { return id.Sequence < FirstPartSequence }
 
+// GetOverdraftBytes returns how far the pieces of id may exceed a relay's quota. The files that fill it may all wait for an export.
+func (id FileID) GetOverdraftBytes() int64 {
+	if id.IsExport() {
+		return 8 << 20
+	}
+	return 0
+}
+
 // IsExport reports whether id names a payload with rows for a restored base.
 func (id FileID) IsExport() bool {
 	return FirstExportSequence <= id.Sequence && id.Sequence < FirstReceiptSequence

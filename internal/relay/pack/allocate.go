@@ -2,6 +2,7 @@ package pack
 
 import (
 	"fmt"
+	"math"
 
 	"courier/internal/format/piece"
 )
@@ -23,11 +24,12 @@ type cursor struct {
 }
 
 // allocateExtents returns extents with room for exactly sizeBytes.
-func (h *Heap) allocateExtents(sizeBytes int64) ([]Extent, error) {
-	diskBytes := h.measureFreeDisk()
+func (h *Heap) allocateExtents(sizeBytes, overdraftBytes int64) ([]Extent, error) {
+	diskBytes := h.measureFreeDisk(overdraftBytes)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	capacityBytes, pageCapacityBytes := h.computeCapacity(diskBytes, 0), h.computeCapacity(diskBytes, h.fragmentBytes)
+	quotaBytes := h.options.QuotaBytes + min(overdraftBytes, math.MaxInt64-h.options.QuotaBytes)
+	capacityBytes, pageCapacityBytes := h.computeCapacity(quotaBytes, diskBytes, 0), h.computeCapacity(quotaBytes, diskBytes, h.fragmentBytes)
 	var extents []Extent
 	for remainingBytes := sizeBytes; remainingBytes > 0; {
 		kind := freePages

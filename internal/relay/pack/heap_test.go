@@ -36,7 +36,7 @@ func openHeap(t testing.TB, options Options, objects []testObject) *Heap {
 }
 
 func writeObject(heap *Heap, data []byte, excessBytes int) (testObject, error) {
-	writer, err := heap.Create(nil, int64(len(data)), 0)
+	writer, err := heap.Create(nil, int64(len(data)), 0, 0)
 	if err != nil {
 		return testObject{}, err
 	}

@@ -23,11 +23,11 @@ const (
 // count as used, so that a caller who keeps to the quota does not rewrite their pages.
 // [Heap.Create] can still allocate them.
 func (h *Heap) GetUsage() piece.Usage {
-	diskBytes := h.measureFreeDisk()
+	diskBytes := h.measureFreeDisk(0)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	withheldBytes := min(h.fragmentBytes, h.fileBytes/withheldFragmentDivisor)
-	return piece.Usage{UsedBytes: h.usedBytes + withheldBytes, QuotaBytes: h.computeCapacity(diskBytes, withheldBytes) + withheldBytes}
+	return piece.Usage{UsedBytes: h.usedBytes + withheldBytes, QuotaBytes: h.computeCapacity(h.options.QuotaBytes, diskBytes, withheldBytes) + withheldBytes}
 }
 
 // GetUsedBytes returns the size of all objects. It does no I/O.
@@ -37,19 +37,20 @@ func (h *Heap) GetUsedBytes() int64 {
 	return h.usedBytes
 }
 
-// measureFreeDisk returns the free bytes of the file system beyond the reserve.
-func (h *Heap) measureFreeDisk() int64 {
+// measureFreeDisk returns the free bytes of the file system beyond the reserve, of which overdraftBytes may take half.
+func (h *Heap) measureFreeDisk(overdraftBytes int64) int64 {
 	// A file system that cannot be queried, such as an unmounted one, has no free space.
 	space, _ := h.options.FS.GetSpace(h.options.Directory)
-	return max(0, space.FreeBytes-min(space.TotalBytes/reserveDivisor, maxReserveBytes))
+	reserveBytes := min(space.TotalBytes/reserveDivisor, maxReserveBytes)
+	return max(0, space.FreeBytes-reserveBytes+min(overdraftBytes, reserveBytes/2))
 }
 
 // computeCapacity returns the value that usedBytes can reach without using excludedBytes of fragments.
-func (h *Heap) computeCapacity(diskBytes, excludedBytes int64) int64 {
+func (h *Heap) computeCapacity(quotaBytes, diskBytes, excludedBytes int64) int64 {
 	if h.keepsFreeRanges {
-		return min(h.options.QuotaBytes, h.fileBytes+diskBytes) - excludedBytes
+		return min(quotaBytes, h.fileBytes+diskBytes) - excludedBytes
 	}
-	return min(h.options.QuotaBytes-excludedBytes, h.usedBytes+diskBytes)
+	return min(quotaBytes-excludedBytes, h.usedBytes+diskBytes)
 }
 
 // Release makes extents available to later objects. It does no I/O.

@@ -53,10 +53,10 @@ type Writer struct {
 }
 
 // Create allocates sizeBytes that continue the object prefix, which is empty for a new object.
-// Generation is stored in the headers for [Heap.FindNewerGeneration]. If the bytes do not fit,
+// Generation is stored in the headers for [Heap.FindNewerGeneration]. If the bytes exceed the quota by more than overdraftBytes,
 // the error wraps [piece.ErrQuotaExceeded].
-func (h *Heap) Create(prefix []Extent, sizeBytes int64, generation uint64) (*Writer, error) {
-	extents, err := h.allocateExtents(sizeBytes)
+func (h *Heap) Create(prefix []Extent, sizeBytes, overdraftBytes int64, generation uint64) (*Writer, error) {
+	extents, err := h.allocateExtents(sizeBytes, overdraftBytes)
 	if err != nil {
 		return nil, err
 	}

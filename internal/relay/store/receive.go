@@ -87,7 +87,7 @@ func (w *pieceWriter) beginRange(m *manifest.Manifest) (err error) {
 	generation := s.durableGeneration
 	s.mutex.Unlock()
 	sizeBytes := int64(len(preamble)) + getRemainingBytes(w.header, w.stripeCount)
-	w.output, err = s.heap.Create(w.extents, sizeBytes, generation)
+	w.output, err = s.heap.Create(w.extents, sizeBytes, w.id.File.GetOverdraftBytes(), generation)
 	if errors.Is(err, piece.ErrQuotaExceeded) {
 		// Admission counts the file's other prefixes as free, because their sender may never return.
 		for _, other := range s.ListResumable(w.id.File) {
@@ -95,7 +95,7 @@ func (w *pieceWriter) beginRange(m *manifest.Manifest) (err error) {
 				return err
 			}
 		}
-		w.output, err = s.heap.Create(w.extents, sizeBytes, generation)
+		w.output, err = s.heap.Create(w.extents, sizeBytes, w.id.File.GetOverdraftBytes(), generation)
 	}
 	if err != nil {
 		return err

@@ -333,7 +333,10 @@ func (e ListingEvent) applyTo(c *checker) {
 	}
 	c.Counts[formatRuleCount(ruleService)]++
 	excessBytes := e.UsedBytes - e.QuotaBytes
-	c.checkRuleUnless(exemptionReplacementQuota.grantIf(excessBytes > 0 && excessBytes <= e.getReplacementBytes()), ruleQuota, excessBytes <= 0,
+	const maxExportBytes = 256 << 10 // for the histories of these checks
+	mayHaveExport := e.Role == RoleRelay && c.getNode(RoleBase).lossIndex != 0 && excessBytes <= maxExportBytes
+	exemption := cmp.Or(exemptionReplacementQuota.grantIf(excessBytes > 0 && excessBytes <= e.getReplacementBytes()), exemptionExportQuota.grantIf(mayHaveExport))
+	c.checkRuleUnless(exemption, ruleQuota, excessBytes <= 0,
 		"%s uses %d bytes of a quota of %d", e.Node, e.UsedBytes, e.QuotaBytes)
 	if e.Role == RoleStation {
 		c.checkSources(e, node, lines)

@@ -35,6 +35,7 @@ const (
 	exemptionAmbiguousRevert   Exemption = "ambiguous-revert"
 	exemptionUnconfirmed       Exemption = "unconfirmed"
 	exemptionExpiredSuccessor  Exemption = "expired-successor"
+	exemptionExportQuota       Exemption = "export-quota"
 )
 
 // The exemptions for a delta or an inquiry that the base cannot use.
@@ -55,7 +56,7 @@ var allExemptions = []Exemption{
 	exemptionFlippedByte, exemptionDamagedHolder, exemptionUnnamedID, exemptionUnorderedStores, exemptionLostRequest, exemptionUnknownRequest,
 	exemptionLostPush, exemptionDamagedPush, exemptionLostUnprotected, exemptionLostPredecessor, exemptionAbandonedParts, exemptionUnfinishedRepeat,
 	exemptionForgottenHook, exemptionForgottenID, exemptionForgottenRepeat, exemptionForgottenOccupant,
-	exemptionUnackedVersion, exemptionAmbiguousRevert, exemptionUnconfirmed, exemptionExpiredSuccessor,
+	exemptionUnackedVersion, exemptionAmbiguousRevert, exemptionUnconfirmed, exemptionExpiredSuccessor, exemptionExportQuota,
 	exemptionOutdatedInquiry, exemptionLostBasis, exemptionReplacedDelta, exemptionReplacementQuota, exemptionReplacedBundle,
 }
 
