@@ -40,6 +40,7 @@ the import and both confirmations. It checks P2, P5 and progress.
 | An imported file that is absent needs no hook. | 8 of 400 simulated histories then missed an upload. |
 | A station's new files need not wait. | One can repeat a forgotten delivery under a new ID. Those of a station of release 0.4.0 do not wait, because it sends no rows. |
 | A copy of an expired row must wait for that row's ack. | A reissue leaves such a row, and no operator is asked about it (seed 448). |
+| `--accept-versions` may waive every open row. | In A, B, A it then dropped the second A as a duplicate, although an uplink may have B (seed 10722). |
 
 ## Cost
 

@@ -14,4 +14,5 @@ before the lost request returns still drops that request.
 **A replay differed from its sweep.** The first database of a process builds a template, which consumed random numbers of that trial. The simulation now opens one beforehand.
 
 **Open.** The checker can know only some members of a bundle, if a listing overlaps its closing and the station then loses its store. It then expects the bundle's ack too early
-(seed 2803 at 65c2c1a3, `-enable base-restore,bundles`).
+(seed 2803 at 65c2c1a3, `-enable base-restore,bundles`). In seed 10109 (`-enable base-restore,base-disk-loss`, at the commit that adds this sentence), a restored base keeps an inquiry
+of a station that was wiped and rolled back twice each. Its cause is not known.

@@ -262,3 +262,14 @@ func TestImportedRepeatIsADuplicateWhileItsOriginalAwaitsTheHook(t *testing.T) {
 	x.expectOutcome(original, history.Delivered)
 	x.expectOutcome(repeat, history.Duplicate)
 }
+
+func TestRevertAfterAnOpenRowIsNoDuplicateOnceTheOperatorAccepts(t *testing.T) {
+	x, original, offered := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
+	revert := newSource(1, "a", 10).withEdit(func(f *sourceFile) { f.ID.Sequence, f.Version = 3, offered.Version+1 })
+	x.sendFiles(original)
+	requireSuccess(t, x.fs.Remove("/"+original.outputName()))
+	x.restoreBase(newAnsweredState(3, collectIDs(original)), testExport{rows: []*sourceFile{offered}})
+	x.acceptVersions()
+	x.sendFiles(revert)
+	x.expectOutcome(revert, history.Delivered)
+}

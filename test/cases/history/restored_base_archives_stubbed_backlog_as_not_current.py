@@ -6,8 +6,6 @@ base's backup with `recover --salvage`. The uplink works again. Make round trips
 Expected: the last current upload is version 2.
 Got: its only run is as not current. It then counts as archived, so the station frees its copy, and `recover` prints `done`. The
 remote's current file stays version 1 for good.
-Cause: checkCurrent marks a file that has its path as unconfirmed, and keeps no copy. After the confirmation, notifyFile takes the
-hook's own stub for a changed file, skips the run, and calls recordResult(entry, wasUploaded), which archives it.
 """
 
 import os

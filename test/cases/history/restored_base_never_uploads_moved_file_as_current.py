@@ -1,15 +1,12 @@
 #!/usr/bin/env python3
 """After a restore of the base, a hook that moves files never gets its backlog as current (K23, K25, O10; docs/base.md).
 
-base.md promises that the hook gets an unconfirmed file "again as current once the file has its path, even if the first run has removed it".
 Steps: upload version 1 with a hook that deletes its file. Deliver version 2 during an uplink outage. Restore the base's backup with
 `recover --salvage`, which keeps every file and the whole history. The uplink works again. Make round trips.
 CONTROL=1 uses a hook that only copies.
 Expected: the last current upload is version 2.
 Got: the hook uploads version 2 as not current and deletes it. The run as current has COURIER_IS_MISSING, so the remote's current file
 stays version 1, and the base calls version 2 lost. Only a resend, which is a second delivery and needs the station's copy, repairs that.
-Cause: notifier.checkCurrent marks a file that already has its path as unconfirmed, but only prepareDestination creates the link in
-unconfirmed/. notifyPending releases the upload copy after the provisional run, so no content is left for the second one.
 """
 
 import os

@@ -45,7 +45,9 @@ func (in Input) isFollowedByRow(recorded *history.Entry) bool {
 // candidate, or after in.Latest if that is the candidate.
 func (in Input) MayHaveReplacedLatest() bool {
 	return in.Latest != nil && !slices.ContainsFunc(in.listLatestCopies(), func(recorded *history.Entry) bool {
-		return in.KnowsLaterVersions(recorded) && (in.Accepted.Contains(recorded.ID) || !in.isFollowedByRow(recorded))
+		// The operator ends the wait of a hook, but a candidate that follows another content stays a revert.
+		isWaived := in.Candidate.ID == in.Latest.ID && in.Accepted.Contains(recorded.ID)
+		return in.KnowsLaterVersions(recorded) && (isWaived || !in.isFollowedByRow(recorded))
 	})
 }
 
