@@ -23,6 +23,8 @@ const (
 	minBatchPause    = 100 * time.Millisecond
 	maxBatchPause    = 4 * time.Second
 	maxPausedFiles   = 8192
+	// A disk that verifies maxPausedBytes within a pause loses little to a batch, and its relays would all wait for the last.
+	maxPausedBytes = 256 << 20
 )
 
 // runDeliverer delivers files as they become verified. Those that do so during one batch share the
@@ -59,7 +61,8 @@ func (s *Store) waitForNextBatch(pause time.Duration) {
 func (s *Store) mayBatchGrow() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.smallPool.workerCount+s.largePool.workerCount+int(s.groupCount.Load()) > 0 && len(s.filesByState[stateVerified]) < maxPausedFiles && !s.hasUrgentVerified
+	return s.smallPool.workerCount+s.largePool.workerCount+int(s.groupCount.Load()) > 0 && len(s.filesByState[stateVerified]) < maxPausedFiles &&
+		s.verifiedBytes < maxPausedBytes && !s.hasUrgentVerified
 }
 
 func (s *Store) deliverVerified() {
@@ -91,7 +94,7 @@ func (s *Store) deliverVerified() {
 func (s *Store) listDeliverable() (queue []*delivery.Delivery) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.hasUrgentVerified = false
+	s.hasUrgentVerified, s.verifiedBytes = false, 0
 	for _, file := range s.filesByState[stateVerified].listSorted() {
 		if err := s.checkHold(file); err != nil {
 			s.stopDelivery(file, stateHeld, err)

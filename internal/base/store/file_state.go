@@ -98,6 +98,7 @@ func (s *Store) setState(file *stagedFile, state fileState) {
 	}
 	if state == stateVerified {
 		s.hasUrgentVerified = s.hasUrgentVerified || file.Priority == manifest.PriorityUrgent
+		s.verifiedBytes += file.getContentBytes()
 		s.deliveryRequests.Notify()
 	}
 	file.notifyChange()

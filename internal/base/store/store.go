@@ -151,7 +151,8 @@ type Store struct {
 	incomingBytes     int64 // of the pieces that have a writer
 	isSettled         func(manifest.FileID) bool
 	needsCompaction   bool
-	hasUrgentVerified bool // since the deliverer last took the verified files
+	hasUrgentVerified bool  // since the deliverer last took the verified files
+	verifiedBytes     int64 // likewise
 }
 
 var _ piece.Sink = (*Store)(nil)
