@@ -64,6 +64,27 @@ files a second in `BenchmarkBundles`. Three attempts to reach 42 MB/s failed, an
 - On the VM's ext4, a member of 1 kB costs 580 us of CPU, against 140 on tmpfs. The base makes about 30 system calls for each, and the fsync takes half of that time.
 - The emulated disk is busy for 20 of the 25 s of the 20 kB run. A commit of ext4's journal takes 70 to 80 ms, and a delivery needs several: the content, the intents, the rename and the history.
   The intents could share the content's commit if they had the same batch.
-- The chunk table is at the end of a payload, so expansion starts when the payload is complete. A payload that does not fit in the page cache is written and read once more.
-  A table in front of each chunk would allow true streaming, and is a change of the station's format.
+- Expansion starts when the payload is complete; the next section has the cost.
 - Not measured: `fallocate` on btrfs, which may disable its compression of that file, and the cores that recoded JPEG files can use.
+
+## The chunk table stays at the end
+
+One miniSEED file of 1 GB, with a payload of 670 MB, on the emulated disk and two cores of a busy VM. One run each.
+
+| link | last byte, s | ack, s | bytes written for each byte |
+| --- | --- | --- | --- |
+| 400 Mbit/s | 13.6 | 39.4 | 1.00 |
+| 120 Mbit/s | 44.8 | 83 | 1.42 |
+
+Expanding during the arrival could save at most 13 s of the first row, and the time of the expansion in the second. With several files the disk is 98% busy, and it would save nothing.
+
+- **It would not spare the staged payload.** Until all k data pieces have arrived, a parity piece may replace one, and decoding needs the payload's bytes of the others. A transfer that outlasts 30 s must also be durable.
+- **It needs no other format.** The table is in the last data piece, and a sender of any release serves the ranges of a request in their order. A base that asks for that piece first has the table after a sixteenth of the
+  payload. That also works for every payload that is already stored. A table in front would not, and a station would have to write each payload twice or leave room for it.
+
+So the format stays. **The early expansion is not built.** It needs that order in `admitRanges`, a reader that waits for blocks, and an end when the writer aborts. `expandFile` already accepts a finished content.
+
+## Where the last 10% are
+
+A trace of the mix has 20 s of data, 2.8 s of flushes and 3.0 s of seeks, nearly all for about 70 commits of ext4's journal. A delivery's rounds, the ledger, the event feed and the contact log each make their own. With 300 MB of
+1.5 MB files, the first 1.3 s and the last 0.6 s are such commits alone, and between them a batch of 64 MiB takes 1.65 s, which is 41 MB/s. Doubling the relay's rate did not change the total. Sharing one commit among those logs is untried.
