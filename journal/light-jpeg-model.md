@@ -40,6 +40,7 @@ It saves 18% in 72 s and the full model 23% in 185, so it saves twice as many by
 
 The model alone gained nothing: 37.7 s against 37.9, on a seed with much seismic data. The fast methods take 40 s per GB there, so two cores never reached a JPEG file. A log of the offers showed
 why they had so little time: a new fleet queued each improved payload behind all others, and the link took the files that were about to be improved. With improved payloads first, the mix shrank
-1.25 instead of 1.17 times on a busy VM. [The manual](../docs/measurements.md#contacts) has the final figure.
+1.25 instead of 1.17 times on a busy VM. [The manual](../docs/measurements.md#contacts) has the final figure. On an idle VM, three new seeds took 2.0 to 2.5 s to accept, 16.3 to 16.8 for the first hop and
+17.5 to 18.2 for the second, so 35 s is still missed. The second hop ends 1.2 to 1.8 s later than the first for the same bytes, with the base's decoding and read-back.
 
 The slowest leg had been no input since 3bfd0dad, whose merge dropped it. It now has a test.
