@@ -19,7 +19,7 @@ import (
 func BuildGroupFiles(directory string, settings config.Config) (member.Files, error) {
 	directory, err := filepath.Abs(directory)
 	layout, storeDirectory := BuildLayout(directory, settings), filepath.Join(directory, role.StoreDirectoryName)
-	files := member.Files{NodeDirectory: directory, LogDirectory: filepath.Join(storeDirectory, "group"), Layout: mirror.Layout{
+	files := member.Files{NodeDirectory: directory, LogDirectory: filepath.Join(storeDirectory, "group"), HistoryPath: layout.GetIndexPath(), Layout: mirror.Layout{
 		Areas: []mirror.Area{
 			{Name: "store", Path: storeDirectory, IsRequired: true, MayHaveOtherData: true},
 			{Name: "delivery-log", Path: layout.GetLogDirectory(), IsRequired: true},

@@ -53,6 +53,17 @@ func Create(fileSystem vfs.FS, path string) error {
 	return recordlog.Create(fileSystem, path, logFormat)
 }
 
+// ReadDigests visits the SHA-256 of each intact entry of the replica at path, which it does not change.
+func ReadDigests(fileSystem vfs.FS, path string, visit func([32]byte)) error {
+	_, err := recordlog.ReadAll(fileSystem, path, logFormat, func(_ int64, record []byte) error {
+		if entry, err := DecodeEntry(record); err == nil {
+			visit(entry.SHA256)
+		}
+		return nil
+	})
+	return err
+}
+
 // IsIntact is [recordlog.IsIntact] for the replica at path.
 func IsIntact(fileSystem vfs.FS, path string) (bool, error) {
 	return recordlog.IsIntact(fileSystem, path, logFormat)

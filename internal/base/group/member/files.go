@@ -25,6 +25,8 @@ type Files struct {
 	NodeDirectory string
 	// LogDirectory has the log. It is on the disk of the node's store, and is not replicated.
 	LogDirectory string
+	// HistoryPath is a replica of the base's history.
+	HistoryPath string
 }
 
 func (f Files) getLogPath() string { return filepath.Join(f.LogDirectory, "raft.log") }

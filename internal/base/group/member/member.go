@@ -5,6 +5,7 @@ package member
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 	"courier/internal/base/group/mirror"
 	"courier/internal/identity"
 	"courier/internal/storage/concurrency"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
@@ -91,6 +93,9 @@ func Open(options Options) (*Member, error) {
 	if err == nil {
 		m.mirror, err = mirror.Open(mirror.Options{
 			FS: options.FS, Layout: options.Files.Layout, Peers: network{m}, Logger: m.logger, HasHook: options.HasHook, OnProgress: m.wakeup.Notify,
+			ReadDigests: func(visit func([sha256.Size]byte)) error {
+				return history.ReadDigests(options.FS, options.Files.HistoryPath, visit)
+			},
 		})
 	}
 	if err != nil {

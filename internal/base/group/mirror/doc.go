@@ -9,6 +9,7 @@
 //	mirror.go, apply.go, step.go     applying commands, and replaying them after a crash
 //	content.go, release.go           the bytes that travel beside the log
 //	export.go, import.go             copying the directories to a member that the log cannot bring up to date
+//	supplement.go                    what one member's copy lacks, or has damaged
 //
 // The package has no network and no consensus. docs/formats/group.md describes its files and messages.
 package mirror

@@ -30,9 +30,10 @@ type export struct {
 	*Mirror
 	id uint64
 	// changes has the last command and the lowest offset of each changed name, or offsetCreated if that was its first change. It is
-	// nil if everything is exported.
-	changes map[name]change
-	abort   context.CancelFunc
+	// nil if they are unknown. Only those names are exported, unless isEverything is set.
+	changes      map[name]change
+	isEverything bool
+	abort        context.CancelFunc
 
 	preservedMutex sync.RWMutex // held for reading while a name is looked up
 	preserved      map[name]map[string]*preservedName
@@ -86,13 +87,13 @@ func (l *Layout) decodeEntry(record []byte) (*entry, error) {
 
 // serveExport writes the export's ID and checkpoint, its entries and an empty record. The export lasts until ctx ends.
 func (m *Mirror) serveExport(ctx context.Context, d *wire.Decoder, w *responseWriter) error {
-	afterIndex, minIndex := d.ReadUvarint(), d.ReadUvarint()
+	afterIndex, minIndex, isEverything := d.ReadUvarint(), d.ReadUvarint(), d.ReadBool()
 	if err := d.Finish(); err != nil {
 		return err
 	}
 	ctx, abort := context.WithCancel(ctx)
 	defer abort()
-	e := &export{Mirror: m, id: rand.Uint64(), abort: abort, preserved: map[name]map[string]*preservedName{}}
+	e := &export{Mirror: m, id: rand.Uint64(), isEverything: isEverything, abort: abort, preserved: map[name]map[string]*preservedName{}}
 	for end := time.Now().Add(maxExportDelay); m.GetProgress().DurableIndex < minIndex && time.Now().Before(end) && ctx.Err() == nil; {
 		time.Sleep(checkpointInterval / 10)
 	}
@@ -106,7 +107,7 @@ func (m *Mirror) serveExport(ctx context.Context, d *wire.Decoder, w *responseWr
 			return err
 		}
 	}
-	if err := w.writeRecord(wire.AppendBool(appendCheckpoint(wire.AppendUint64(nil, e.id), c), e.changes == nil)); err != nil {
+	if err := w.writeRecord(wire.AppendBool(appendCheckpoint(wire.AppendUint64(nil, e.id), c), e.changes != nil)); err != nil {
 		return err
 	}
 	err = e.listEntries(ctx, func(next *entry) error { return cmp.Or(ctx.Err(), w.writeRecord(next.encode())) })
@@ -307,12 +308,12 @@ func (e *export) listEntries(ctx context.Context, visit func(*entry) error) erro
 			if !area.IsContent && info.Mode().IsRegular() && vfs.MayHaveOtherNames(info) {
 				targetsByInode[vfs.GetStamp(info).Inode] = linkTarget{info, n}
 			}
-			if _, isChanged := e.changes[n]; isExported(info) && (isChanged || e.changes == nil) {
+			if _, isChanged := e.changes[n]; isExported(info) && (isChanged || e.isEverything) {
 				return visit(describe(n, info))
 			}
 			return ctx.Err()
 		}
-		if e.changes == nil || !area.IsContent {
+		if e.isEverything || !area.IsContent {
 			if err := e.walk(name(area.Name), visitName); err != nil {
 				return err
 			}

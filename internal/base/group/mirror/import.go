@@ -3,12 +3,15 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,12 +31,18 @@ const (
 
 var errLacksChanges = errors.New("its change log does not reach back far enough")
 
-// An importRun copies one export.
+// An importRun copies one export, and supplements it from others.
 type importRun struct {
 	*Mirror
-	from         group.MemberID
-	exportID     uint64
-	isEverything bool
+	firstSource, from          group.MemberID
+	exportID                   uint64
+	isEverything, isSupplement bool
+	// digests is nil while the files of the content areas are not checked.
+	digests digestSet
+	// supplied has the hashName of each name that the first source has in a content area.
+	supplied  map[uint64]bool
+	heldMutex sync.Mutex
+	held      map[name]heldFile
 	// listed has the names outside the content areas, if everything is copied.
 	listed map[name]bool
 	// wasImported has the keys of the files that an interrupted copy has placed. Another program may have taken them since.
@@ -76,33 +85,50 @@ func (m *Mirror) importState(ctx context.Context, need copyNeed, minIndex uint64
 	return m.saveNeed(needsEverything, 0)
 }
 
+// useExport makes from the source of copyEntries while use runs.
+func (r *importRun) useExport(ctx context.Context, from group.MemberID, afterIndex, minIndex uint64, use func(entries *response, c checkpoint) error) error {
+	request := wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint([]byte{requestExport}, afterIndex), minIndex), r.isEverything)
+	return r.useResponse(ctx, from, request, func(entries *response) error {
+		d := wire.NewDecoder(entries.readRecord())
+		exportID, c, hasChanges := d.ReadUint64(), readCheckpoint(d), d.ReadBool()
+		if err := d.Finish(); err != nil {
+			return err
+		} else if !hasChanges && (afterIndex > 0 || !r.isEverything) {
+			return errLacksChanges
+		}
+		r.from, r.exportID = from, exportID
+		return use(entries, c)
+	})
+}
+
 func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex uint64, isEverything bool) error {
 	var afterIndex uint64
 	if !isEverything {
 		afterIndex = m.getCheckpoint().index
 	}
-	run, startTime := &importRun{Mirror: m, from: from, listed: map[name]bool{}, changed: newStep()}, time.Now()
+	run, startTime := &importRun{
+		Mirror: m, firstSource: from, isEverything: isEverything, listed: map[name]bool{}, supplied: map[uint64]bool{}, held: map[name]heldFile{}, changed: newStep(),
+	}, time.Now()
+	defer run.removeHeld()
 	var imported checkpoint
 	var err error
 	if run.wasImported, err = m.changes.readImported(); err != nil {
 		return err
 	}
-	err = m.useResponse(ctx, from, wire.AppendUvarint(wire.AppendUvarint([]byte{requestExport}, afterIndex), minIndex), func(r *response) error {
-		d := wire.NewDecoder(r.readRecord())
-		if run.exportID, imported, run.isEverything = d.ReadUint64(), readCheckpoint(d), d.ReadBool(); d.Finish() != nil {
-			return d.Finish()
-		} else if run.isEverything != isEverything {
-			return errLacksChanges
-		}
-		m.options.Logger.Info("this member copies the files of another", "after_command", afterIndex, "command", imported.index, "is_everything", run.isEverything)
+	err = run.useExport(ctx, from, afterIndex, minIndex, func(entries *response, c checkpoint) error {
+		imported = c
+		m.options.Logger.Info("this member copies the files of another", "after_command", afterIndex, "command", imported.index, "is_everything", isEverything)
 		m.mutex.Lock()
 		m.copiedCount = 0
 		m.mutex.Unlock()
 		if err := m.saveNeed(needsChanges, imported.index); err != nil {
 			return err
 		}
-		return run.copyEntries(ctx, r)
+		return run.copyEntries(ctx, entries, run.noteEntry)
 	})
+	if err == nil {
+		err = run.supplementContent(ctx, afterIndex, imported.index)
+	}
 	if err != nil {
 		return err
 	}
@@ -125,14 +151,30 @@ func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex u
 	return nil
 }
 
-func (r *importRun) copyEntries(ctx context.Context, entries *response) error {
+// noteEntry selects every entry of the first source.
+func (r *importRun) noteEntry(e *entry) bool {
+	if r.layout.isContent(e.name) && e.kind != entryAbsent {
+		r.supplied[hashName(e.name)] = true
+	} else if r.isEverything {
+		r.listed[e.name] = true
+	}
+	return true
+}
+
+func (r *importRun) copyEntries(ctx context.Context, entries *response, isSelected func(*entry) bool) error {
 	importers, ctx := errgroup.WithContext(ctx)
 	importers.SetLimit(importerCount)
 	var batch, links []*entry
 	var batchBytes int64
+	var copies sync.WaitGroup
+	needsDigests := r.isEverything && !r.isSupplement
 	startBatch := func() {
 		if started := batch; len(started) > 0 {
-			importers.Go(func() error { return r.copyFiles(ctx, started) })
+			copies.Add(1)
+			importers.Go(func() error {
+				defer copies.Done()
+				return r.copyFiles(ctx, started)
+			})
 		}
 		batch, batchBytes = nil, 0
 	}
@@ -142,10 +184,14 @@ func (r *importRun) copyEntries(ctx context.Context, entries *response) error {
 		if e, err = r.layout.decodeEntry(record); err != nil {
 			break
 		}
-		if r.isEverything && !r.layout.isContent(e.name) {
-			r.listed[e.name] = true
+		if needsDigests && r.layout.isContent(e.name) {
+			startBatch()
+			copies.Wait()
+			r.loadDigests()
+			needsDigests = false
 		}
 		switch {
+		case !isSelected(e):
 		case e.kind != entryFile:
 			err = r.copyOtherEntry(e)
 		case e.linked != "":
@@ -242,9 +288,15 @@ func (r *importRun) copyFiles(ctx context.Context, entries []*entry) error {
 		return wire.AppendBytes(wire.AppendSize(wire.AppendBytes(b, request.name), request.offset), request.digest)
 	})
 	files, temporaryPaths := make([]vfs.File, len(entries)), make([]string, len(entries))
+	isRecorded := make([]bool, len(entries))
 	err := r.useResponse(ctx, r.from, encoded, func(source *response) (err error) {
 		for index := 0; index < len(entries) && err == nil; index++ {
-			files[index], temporaryPaths[index], err = r.receiveFile(source, entries[index], requests[index].offset)
+			isChecked, digest, observer := r.digests != nil && r.layout.isContent(entries[index].name), sha256.New(), io.Discard
+			if isChecked {
+				observer = digest
+			}
+			files[index], temporaryPaths[index], err = r.receiveFile(source, observer, entries[index], requests[index].offset)
+			isRecorded[index] = !isChecked || r.digests.contains(digest.Sum(nil))
 		}
 		if err == nil {
 			source.readSize()
@@ -255,25 +307,30 @@ func (r *importRun) copyFiles(ctx context.Context, entries []*entry) error {
 	var keys []uint64
 	placed := newStep()
 	for index, e := range entries {
-		path := temporaryPaths[index]
+		path, isPlaced := temporaryPaths[index], true
 		if path != "" && err == nil {
-			err = r.placeImported(placed, path, e)
+			isPlaced, err = r.settleFile(placed, heldFile{e, path}, isRecorded[index])
 		}
 		if path != "" && err != nil {
 			_ = r.fs.Remove(path) // The next start removes what is left.
-		} else if err == nil && r.layout.isContent(e.name) {
+		} else if err == nil && isPlaced && r.layout.isContent(e.name) {
 			keys = append(keys, e.computeKey())
 		}
 	}
+	return cmp.Or(err, r.savePlaced(placed, keys))
+}
+
+func (r *importRun) savePlaced(placed *step, keys []uint64) error {
 	r.countCopied(len(keys))
-	if syncErr := placed.syncAll(r.fs); syncErr != nil || len(keys) == 0 {
-		return cmp.Or(err, syncErr)
+	if err := placed.syncAll(r.fs); err != nil || len(keys) == 0 {
+		return err
 	}
-	return cmp.Or(err, r.changes.saveImported(keys))
+	return r.changes.saveImported(keys)
 }
 
 // receiveFile returns an unsynced file unless e needs none, and its path unless it was changed in place.
-func (r *importRun) receiveFile(source *response, e *entry, offset int64) (file vfs.File, temporaryPath string, err error) {
+// observer gets the bytes of a file with a path.
+func (r *importRun) receiveFile(source *response, observer io.Writer, e *entry, offset int64) (file vfs.File, temporaryPath string, err error) {
 	sizeBytes, path := source.readSize(), r.layout.locate(e.name)
 	if sizeBytes < 0 {
 		return nil, "", source.err
@@ -293,7 +350,7 @@ func (r *importRun) receiveFile(source *response, e *entry, offset int64) (file 
 		r.placeMutex.Unlock()
 	}
 	if err == nil {
-		file, err = r.writeFile(temporaryPath, source, sizeBytes, e.mode, e.modTime)
+		file, err = r.writeFile(temporaryPath, io.TeeReader(source, observer), sizeBytes, e.mode, e.modTime)
 	}
 	if err != nil {
 		return nil, "", fmt.Errorf("copy %s: %w", path, err)

@@ -3,6 +3,7 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -59,6 +60,8 @@ type Options struct {
 	Logger *slog.Logger
 	// HasHook makes a leader keep no second link to a delivered file, because programs such as gzip refuse those.
 	HasHook bool
+	// ReadDigests, unless nil, visits the SHA-256 of each delivered file that this member's directories record.
+	ReadDigests func(visit func([sha256.Size]byte)) error
 	// OnProgress is called whenever [Mirror.GetProgress] may have changed. It must not block.
 	OnProgress func()
 }

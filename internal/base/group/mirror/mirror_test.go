@@ -389,3 +389,33 @@ func TestLinkOfADeposedLeaderReachesTheOthersWhenItIsRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyTakesFromTheOtherMemberWhatItsSourceLacksOrHasDamaged(t *testing.T) {
+	w, expected := newWorld(t), newDisk(t)
+	var digests [][32]byte
+	for index := range uint64(4) {
+		content := generateBytes(index, 100)
+		digests = append(digests, sha256.Sum256(content))
+		requireSuccess(t, deliverFile(w.fs, fmt.Sprint("/work/output/", index), index, content), deliverFile(expected, fmt.Sprint("/work/output/", index), index, content))
+	}
+	requireSuccess(t, deliverFile(w.fs, "/work/output/unrecorded", 4, nil), deliverFile(expected, "/work/output/unrecorded", 4, nil))
+	w.waitUntilCurrent(w.machines...)
+	for index, m := range w.machines[:2] {
+		damagedPath := fmt.Sprint("/work/output/", index)
+		requireSuccess(t, stageFile(m.disk, damagedPath, generateBytes(9, 100)), m.disk.Remove(fmt.Sprint("/work/output/", 2+index)))
+	}
+	replaced := w.machines[2]
+	replaced.cutPower(nil)
+	replaced.disk = newDisk(t)
+	w.readDigests = func(visit func([32]byte)) error {
+		for _, digest := range digests {
+			visit(digest)
+		}
+		return nil
+	}
+	replaced.start()
+	w.waitUntilCurrent(replaced)
+	if actual, expected := summarizeFiles(t, replaced.disk), summarizeFiles(t, expected); !maps.Equal(actual, expected) {
+		t.Errorf("the new member has %v, expected %v", actual, expected)
+	}
+}

@@ -32,11 +32,12 @@ var layout = mirror.Layout{
 
 // A world has three mirrors, and a log that commits a command as soon as one follower has its content.
 type world struct {
-	t        *testing.T
-	machines []*machine
-	leader   *machine
-	term     uint64
-	fs       *mirror.FS
+	readDigests func(visit func([32]byte)) error
+	t           *testing.T
+	machines    []*machine
+	leader      *machine
+	term        uint64
+	fs          *mirror.FS
 
 	mutex sync.Mutex
 	log   []group.Command
@@ -128,7 +129,7 @@ func (m *machine) start() {
 		return nil
 	})
 	var err error
-	r.Mirror, err = mirror.Open(mirror.Options{FS: disk, Layout: layout, Peers: m, Logger: slog.New(slog.DiscardHandler), OnProgress: func() {}})
+	r.Mirror, err = mirror.Open(mirror.Options{FS: disk, Layout: layout, Peers: m, Logger: slog.New(slog.DiscardHandler), OnProgress: func() {}, ReadDigests: m.readDigests})
 	requireSuccess(m.t, err)
 	m.operationsUntilPowerLoss.Store(remainingCount)
 	m.run.Store(r)
