@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -256,10 +257,18 @@ func (m *Mirror) copyName(index uint64, o *operation) error {
 	if o.kind == kindRename {
 		return m.placeFile(m.step, sourcePath, o.name, source.Mode(), o.mayReplace)
 	}
-	if occupant, err := m.fs.Lstat(path); err == nil && vfs.IsSameFile(source, occupant) { // The leader has made its own.
+	// The leader has made its own link, and an import may have copied one that was not committed yet.
+	if occupant, err := m.fs.Lstat(path); err == nil && (vfs.IsSameFile(source, occupant) ||
+		m.layout.isContent(o.other) && occupant.Size() == source.Size() && occupant.ModTime().Equal(source.ModTime()) && m.haveSameBytes(sourcePath, path)) {
 		return nil
 	}
 	return m.linkFile(m.step, sourcePath, o.name, source.Mode())
+}
+
+func (m *Mirror) haveSameBytes(firstPath, secondPath string) bool {
+	first, firstErr := hashPath(context.Background(), m.fs, firstPath)
+	second, secondErr := hashPath(context.Background(), m.fs, secondPath)
+	return firstErr == nil && secondErr == nil && bytes.Equal(first, second)
 }
 
 // linkFile replaces any file that n has.

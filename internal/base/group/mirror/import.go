@@ -273,7 +273,8 @@ func (r *importRun) planRequest(ctx context.Context, e *entry) fileRequest {
 	case info == nil || !info.Mode().IsRegular():
 	case e.offset > 0 && info.Size() >= e.offset && !r.layout.isContent(e.name):
 		request.offset = e.offset
-	case r.layout.isContent(e.name) && info.Size() == e.sizeBytes:
+	// Among the changes, a file of another time is an earlier version, which may have a link in another area.
+	case r.layout.isContent(e.name) && info.Size() == e.sizeBytes && (r.isEverything || info.ModTime().Equal(e.modTime)):
 		request.digest, _ = hashPath(ctx, r.fs, r.layout.locate(e.name)) // An unreadable file is replaced.
 	}
 	return request
@@ -332,8 +333,17 @@ func (r *importRun) savePlaced(placed *step, keys []uint64) error {
 // observer gets the bytes of a file with a path.
 func (r *importRun) receiveFile(source *response, observer io.Writer, e *entry, offset int64) (file vfs.File, temporaryPath string, err error) {
 	sizeBytes, path := source.readSize(), r.layout.locate(e.name)
+	if sizeBytes == sizeUnchanged { // An abandoned step may have renamed it, and not synced that.
+		r.changed.addDirectories(filepath.Dir(path))
+		if info, _ := r.statName(e.name); info != nil && !info.ModTime().Equal(e.modTime) {
+			err = r.fs.Chtimes(path, e.modTime)
+		}
+		if isRefusal(err) {
+			err = nil
+		}
+	}
 	if sizeBytes < 0 {
-		return nil, "", source.err
+		return nil, "", cmp.Or(source.err, err)
 	}
 	r.totalBytes.Add(max(sizeBytes-offset, 0))
 	if e.offset >= 0 && !r.layout.isContent(e.name) { // It keeps its other names.
@@ -380,6 +390,9 @@ func (r *importRun) removeUnlisted(n name) error {
 		return r.removeName(n)
 	} else if !info.IsDir() {
 		return nil
+	}
+	if _, err := r.fs.ReadDir(r.layout.locate(n)); err == nil { // An abandoned step may have removed a file, and not synced that.
+		r.changed.addDirectories(r.layout.locate(n))
 	}
 	children, err := r.listChildren(n)
 	for _, child := range children {
