@@ -118,6 +118,7 @@ func TestIndexedFilesAreRemovedAfterTheirDelivery(t *testing.T) {
 func TestEveryRefusedFileOfALargeTreeIsTracked(t *testing.T) {
 	f := newLargeFixture(t, "")
 	f.acceptErr = piece.ErrQuotaExceeded
+	f.queue.maxWorkerCount = 2 // Each may have a file whose refusal the scan has yet to count, so this scales with the limits.
 	f.advanceMinutes(2)
 	requireNoError(t, os.Remove(filepath.Join(f.options.Directory, getTreePath(150))))
 	f.advanceMinutes(1)
