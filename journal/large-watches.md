@@ -33,6 +33,10 @@ not even after a restart.
 
 `bench/count/station_backlog.py BINARY COUNT watch`; the figures are in [station-bundles.md](station-bundles.md#measurements).
 
+Two million files on tmpfs were accepted at 6,800 a second, with a peak of 228 MiB, on a busy VM. After a restart, the first contact was not done for 57 s, because it waits for the first scan.
+Of the scanning goroutine's 17 s of CPU, 7 went to the birth time of each recent file and 4 to the ignore patterns. The first is now sampled, and the second mostly ends at one byte; the scan was not timed again.
+Ten million have not been run, because they need over 15 GB.
+
 ## What still grows
 
 - **Failed files** stay tracked. [Refused ones](station-bundles.md#memory-that-still-grew-with-the-backlog) are counted beyond 32,768.
