@@ -63,6 +63,11 @@ On ext4 the three phases of a batch take 90 us a file in series, of which the fs
 It gained nothing, and was reverted. `BenchmarkBundles/1kB` on 8 cores of an idle VM, alternating: 8,711, 9,593 and 10,375 files a second without it, and 10,251, 9,184 and 8,960 with it.
 I did not find what the phases contend for.
 
+## Not measured
+
+240 relays with 1,000 files of 20 kB each (`bench/contacts/measure.py unloading --cores 8 --file-count 1000 --file-bytes 20000`) gave no result within 175 s, probably because one Python process
+generates and checks all files. 48 such relays unloaded in 4.3 s on tmpfs, which is 11,200 files a second, with 2.4 of the base's 8 cores in use on a busy VM.
+
 ## What stands in the way
 
 - **The deliverer is one goroutine.** It takes 25 us a file: 9 to plan, 9 to log the intent and rename, and 6 for the history. That limits a base to 40,000 files a second on any
