@@ -13,7 +13,7 @@ station's problem now has only the nodes that it meets, if the stations times th
 | 2 days | 82 | 62 | 1.5 GB |
 | 14 days | 420 | 439 | 8.4 GB, with 2.8 GB live during the search |
 
-The collector's target for a bound has since been lowered to 40%, which was not measured. A signal now abandons the computation, because one maximum flow cannot be interrupted.
+With the collector's target at 40%, 14 days take 306 s, 489 CPU s and 7.0 GB. A signal now abandons the computation, because one maximum flow cannot be interrupted.
 
 ## Bundles
 
@@ -28,7 +28,7 @@ Stations run `scheduler/bundling`. On `govan`, seeds 301 to 303:
 Neither size costs latency beyond the noise. I expected bundles to make `regional` small, but only 38% of its files have 4 MiB or less, so 620,000 a day still travel
 alone. 91% have 64 MiB or less.
 
-## The simulation misses its aim by far
+## On one core
 
 Vehicles leave at about hour 6. The table has the CPU seconds until hour 11.2 of the first day, with two days of files.
 
@@ -38,8 +38,34 @@ Vehicles leave at about hour 6. The table has the CPU seconds until hour 11.2 of
 | and the forecast bounded to a neighbourhood | 193 | 5.9 GB |
 
 Before the first change the claims took 23% of the time. A busy hour now takes about 100 s, and that was still growing, so two weeks need at least 5 hours.
-Before the second change the rest was spread: gossip 36% (`Ledger.ListMissing` 22%), forecasts 20%, cohorts 15%. No single fix gains a factor of 30. These could:
+Before the second change the rest was spread: gossip 36% (`Ledger.ListMissing` 22%), forecasts 20%, cohorts 15%. No single fix gains a factor of 30.
 
-- Run the links of disjoint nodes on several cores. Only the gateways' uplinks join the fleet, and they step at most once a minute.
-- Let members have up to 32 MiB, which the table above permits.
-- Keep vehicles from hearing of the stations of every other vehicle at their gateway.
+## On all cores
+
+Each node has its own queue of events, and an event runs when it is first on both of its nodes (340d087a). A link's own steps need no lookahead, because they hold both ends. Only waking
+another link involves a third node, so that is delayed by 60 s, and no event starts more than 60 s after the earliest running one. Events are ordered by time, origin and the origin's
+counter, so the result is the same on any number of cores. Faults and samples run alone. Fleets below 256 nodes keep one queue, and their latencies and traffic were unchanged.
+
+I rejected windows with barriers without building them: 10 s of this fleet are 80 ms of CPU, of which one plan can take half. Connected components fail too, because the uplinks join all gateways.
+
+`bench/scale/count.toml` is the same fleet with small files, for five days. These are single runs on at most 12 cores of a VM with a load of 20 to 300.
+
+| | CPU s to hour 36 | nodes that a vehicle knows then | whole run: wall s, CPU s |
+| --- | --- | --- | --- |
+| parallel | 498 | | |
+| an index of each station's authors, and three smaller changes (9dbe7f27) | 421 | 544 | 364, 1,748 |
+| neighbors' reports only near a full relay, in a first form that took 9% itself | 398 | 344 | |
+| bf1751a6 | | | 466, 1,243, with 7.7 GB |
+
+`byte_p99` was 66,331 s and 66,313 s in the two whole runs, and the control bytes fell from 28 to 23 GB. The busiest gateway had 5% of the work and the base 3%, which limits the speed-up
+to between 12 and 18. I saw 5 to 6 on the busy machine, and have no run on an idle one.
+
+## The aim is still missed
+
+`regional` needs about 160 CPU s for a busy hour, and has 4.2 GB live after 14 hours. Two weeks are therefore about 30,000 CPU s, or over half an hour at the best speed-up, and well over 8 GB.
+That is an extrapolation. The profile is flat: plans 34%, gossip 28%, the collector 11%, and no function above 5%. These remain:
+
+- **620,000 files a day travel alone,** and each is copied about ten times. Members of up to 32 MiB cost no latency in the table above.
+- **A ledger never forgets a node.** A vehicle knew 940 after four days, before the change of the neighbors' reports, at about 1 kB each. Its stations change, because it adopts those of
+  every file that it takes at a gateway.
+- **Every relay keeps every station's acks,** which fragment where members and single files share a range of IDs. They took 700 MB in all, before delivered and settled files shared their ranges.
