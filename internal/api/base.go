@@ -40,6 +40,21 @@ type Verification struct {
 	RetainedCopy Path `json:"retained_copy,omitempty"`
 }
 
+// ExpectedFile is a delivered file that each member of a base group should have, or a gap in the history.
+type ExpectedFile struct {
+	Path      Path   `json:"path"`
+	SizeBytes int64  `json:"size_bytes"`
+	SHA256    []byte `json:"sha256"`
+	// IsVersion reports that Path is relative to the versions directory.
+	IsVersion bool `json:"is_version,omitempty"`
+	// HasStub reports that a delivery hook has replaced the file on one member.
+	HasStub bool `json:"has_stub,omitempty"`
+	// IsRepeated reports a superseded file for which a later delivery stands, so that it may be absent.
+	IsRepeated bool `json:"is_repeated,omitempty"`
+	// IfMissing is the result for an absent file, without its Destination. That of a gap is [VerifyUnrecorded].
+	IfMissing Verification `json:"if_missing"`
+}
+
 // Confirmation is the request of [ConfirmEndpoint].
 type Confirmation struct {
 	// AcceptsHistory ends the reports of the deliveries that the history now lacks.
@@ -52,6 +67,8 @@ type Confirmation struct {
 var (
 	ChecksumsEndpoint = Endpoint[ChecksumQuery, Checksum]{Name: "checksums"}
 	VerifyEndpoint    = Endpoint[FileQuery, Verification]{Name: "verify"}
+	// ExpectedFilesEndpoint lists what [VerifyEndpoint] would read.
+	ExpectedFilesEndpoint = Endpoint[FileQuery, ExpectedFile]{Name: "expected-files"}
 	// LostFilesEndpoint lists the IDs of the acked files that are not archived, and that the base lacks.
 	LostFilesEndpoint = Endpoint[Empty, string]{Name: "lost-files"}
 	// ConfirmEndpoint lets a restored base deliver every file, and returns whether it was restricted.
@@ -63,5 +80,5 @@ var BaseEndpointNames = []string{
 	ChecksumsEndpoint.Name, VerifyEndpoint.Name, ContactLogEndpoint.Name, ConfirmEndpoint.Name, RequestEndpoint.Name,
 	HoldPushEndpoint.Name, SettingsEndpoint.Name, LogEndpoint.Name, FilteredRequestEndpoint.Name,
 	PreparePushEndpoint.Name, PushPieceEndpoint.Name, PruneEndpoint.Name, ExportAckEndpoint.Name, LostFilesEndpoint.Name,
-	EventsEndpoint.Name,
+	EventsEndpoint.Name, ExpectedFilesEndpoint.Name,
 }

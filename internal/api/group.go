@@ -38,7 +38,7 @@ type GroupMember struct {
 	IsCopying bool `json:"is_copying"`
 	// HasLostState reports that the member's disk is new or a copy, and that it has not caught up since.
 	HasLostState bool `json:"has_lost_state"`
-	// LagCommands and LackingFiles compare the member, as it last reported, with the newest one.
+	// LagCommands and LackingFiles compare the member, as it last reported, with the newest one. They are 0 before its first report.
 	LagCommands  int `json:"lag_commands"`
 	LackingFiles int `json:"lacking_files"`
 	// PinnedBytes is the content that the member keeps for the others.
@@ -78,13 +78,24 @@ func (g Group) DescribeRole(member GroupMember) string {
 // DescribeMember returns one line.
 func (g Group) DescribeMember(member GroupMember) string {
 	description := fmt.Sprintf("%s, %s, %s", member.Name, g.DescribeRole(member), member.DescribeState())
-	if !member.IsCaughtUp {
+	if !member.IsCaughtUp && member.HasReported() {
 		description += fmt.Sprintf(", lacks %s and %s", display.FormatCount(member.LackingFiles, "file"), display.FormatCount(member.LagCommands, "command"))
 	}
 	if member.Name == g.Self {
 		description += " (this machine)"
 	}
 	return description
+}
+
+// HasReported is false for a member that has been unreachable since the start of the one that describes it.
+func (m GroupMember) HasReported() bool { return m.IsReachable || m.Version != "" }
+
+// DescribeLack returns the number of lacking files, or "unknown".
+func (m GroupMember) DescribeLack() string {
+	if !m.HasReported() {
+		return "unknown"
+	}
+	return display.FormatCount(m.LackingFiles, "file")
 }
 
 // DescribeState returns one or two words.

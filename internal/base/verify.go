@@ -35,7 +35,8 @@ func (s *Service) exportChecksums(ctx context.Context, query api.ChecksumQuery, 
 	})
 }
 
-func (s *Service) verifyDelivered(ctx context.Context, query api.FileQuery, emit func(api.Verification) error) error {
+// VerifyOwnFiles serves [api.VerifyEndpoint].
+func (s *Service) VerifyOwnFiles(ctx context.Context, query api.FileQuery, emit func(api.Verification) error) error {
 	filter, err := s.parseArchiveQuery(query)
 	if err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 )
 
 func (s *Service) VerifyDelivered(ctx context.Context, emit func(api.Verification) error) error {
-	return s.verifyDelivered(ctx, api.FileQuery{}, emit)
+	return s.VerifyOwnFiles(ctx, api.FileQuery{}, emit)
 }
 
 func (s *Service) ExportChecksums(ctx context.Context) error {

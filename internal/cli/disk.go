@@ -41,14 +41,22 @@ func syncDisk(command *cobra.Command, directory string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := client.GetStatus(command.Context()); err != nil { // before the disk is opened
+	host, err := client.GetStatus(command.Context()) // before the disk is opened
+	if err != nil {
 		return err
+	}
+	var memberAddress string
+	if host.IsWithoutBase {
+		return errors.New(host.Departure.Message)
+	} else if host.Group != nil {
+		memberAddress = host.ListenAddress
 	}
 	lastReportTime := time.Now()
 	status, err := disk.Sync(command.Context(), disk.Options{
-		Directory: directory,
-		Connect:   client.Connect,
-		Logger:    slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+		Directory:     directory,
+		Connect:       client.Connect,
+		MemberAddress: memberAddress,
+		Logger:        slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 		ReportProgress: func(status api.Status) {
 			if time.Since(lastReportTime) >= diskProgressInterval {
 				lastReportTime = time.Now()
@@ -69,7 +77,7 @@ func syncDisk(command *cobra.Command, directory string) error {
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s\nunmount the disk before unplugging it\n", status.Departure.Message)
 	// A base also blocks files that only wait for others, which is no failure of this sync.
-	host, err := client.GetStatus(command.Context())
+	host, err = client.GetStatus(command.Context())
 	if err == nil && host.Departure.State == api.DepartureFault {
 		return fmt.Errorf("%s has a %s", host.Name, host.Departure.Message)
 	}

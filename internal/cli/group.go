@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"courier/internal/api"
-	"courier/internal/format/display"
 )
 
 const (
@@ -118,7 +117,7 @@ func printGroup(output io.Writer, status api.Group) error {
 	fmt.Fprintln(table, "MEMBER\tADDRESS\tROLE\tSTATE\tLACKS\tVERSION")
 	for _, member := range status.Members {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", member.Name, member.Address, status.DescribeRole(member), member.DescribeState(),
-			display.FormatCount(member.LackingFiles, "file"), member.Version)
+			member.DescribeLack(), member.Version)
 	}
 	if err := table.Flush(); err != nil {
 		return err

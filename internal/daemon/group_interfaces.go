@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/api"
+	"courier/internal/base"
 	"courier/internal/base/group/member"
 	"courier/internal/daemon/version"
 	"courier/internal/monitor/statuspage"
@@ -86,14 +87,19 @@ func (g *groupMember) newLeaderHandler() http.HandlerFunc {
 	}
 }
 
-func (g *groupMember) refuseRequest(response http.ResponseWriter, request *http.Request, cause error) {
+// explainRefusal returns an [api.ErrNoLeader] that names the members which are missing.
+func (g *groupMember) explainRefusal(cause error) error {
 	if status := g.describeMember(api.Status{}); errors.Is(cause, member.ErrNoLeader) && status.Departure.State == api.DepartureFault {
 		cause = errors.New(status.Departure.Message)
 	}
-	if strings.Contains(request.URL.Path, pagePrefix+"/") {
-		http.Error(response, cause.Error(), http.StatusServiceUnavailable)
+	return api.MarkError(cause, api.ErrNoLeader)
+}
+
+func (g *groupMember) refuseRequest(response http.ResponseWriter, request *http.Request, cause error) {
+	if err := g.explainRefusal(cause); strings.Contains(request.URL.Path, pagePrefix+"/") {
+		http.Error(response, err.Error(), http.StatusServiceUnavailable)
 	} else {
-		api.WriteResult(response, api.MarkError(cause, api.ErrNoLeader))
+		api.WriteResult(response, err)
 	}
 }
 
@@ -114,6 +120,8 @@ func (g *groupMember) newForwarder(prefix string) http.HandlerFunc {
 		case isLocal:
 			local(response, request)
 		default:
+			// The server would otherwise close the request's body at the first response, and so abort a proxy that has yet to read its EOF.
+			_ = http.NewResponseController(response).EnableFullDuplex() // Only HTTP/1 needs it.
 			remote.ServeHTTP(response, request)
 		}
 	}
@@ -160,6 +168,28 @@ func (g *groupMember) getStatus(ctx context.Context, isLocal bool) (status api.S
 	return status, nil
 }
 
+// verifyOwnTree checks the delivered files on this member's disk.
+func (g *groupMember) verifyOwnTree(ctx context.Context, query api.FileQuery, emit func(api.Verification) error) error {
+	d, client := g.process, api.NewInProcessClient(g.name, leaderTransport{g.Member})
+	electionContext, cancel := context.WithTimeout(ctx, commandElectionTimeout)
+	defer cancel()
+	if _, err := g.WaitForBase(electionContext); err != nil {
+		return g.explainRefusal(err)
+	}
+	var err error
+	if g.useBase(ctx, func(ctx context.Context, serving *servingBase) {
+		err = serving.Service.(*base.Service).VerifyOwnFiles(ctx, query, emit)
+	}) {
+		return err
+	}
+	return base.VerifyFollower(ctx, base.Follower{
+		FS: d.FS, Layout: base.BuildLayout(g.files.NodeDirectory, d.Config), WaitForChanges: g.WaitForChanges,
+		ListExpected: func(ctx context.Context, visit func(api.ExpectedFile) error) error {
+			return api.ExpectedFilesEndpoint.Stream(ctx, client, query, visit)
+		},
+	}, emit)
+}
+
 // describeMember completes the status of a member that cannot reach the base.
 func (g *groupMember) describeMember(status api.Status) api.Status {
 	g.addGroupStatus(&status)
@@ -185,6 +215,7 @@ func (g *groupMember) startInterfaces(ctx context.Context, services *errgroup.Gr
 	server := api.NewMemberServer(g.getStatus, g.newForwarder(apiPrefix))
 	api.GroupStatusEndpoint.Handle(server, func(context.Context, api.Empty) (api.Group, error) { return g.GetStatus(), nil })
 	api.GroupFoundEndpoint.Handle(server, func(context.Context, api.Empty) (api.Empty, error) { return api.Empty{}, nil })
+	api.VerifyEndpoint.HandleStream(server, g.verifyOwnTree)
 	if d.Config.StatusListen != "" {
 		d.bindStatusPage()
 		getStatus := func(ctx context.Context) (api.Status, error) { return g.getStatus(ctx, false) }

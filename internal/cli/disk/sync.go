@@ -35,7 +35,9 @@ type Options struct {
 	Directory string
 	// Connect makes the node on this machine dial address. Its own listener may be on a radio that is down.
 	Connect func(ctx context.Context, address string) (peerName string, err error)
-	Logger  *slog.Logger
+	// MemberAddress replaces Connect on a member of a base group, whose leader may be on another machine. The disk dials it.
+	MemberAddress string
+	Logger        *slog.Logger
 	// ReportProgress receives the disk's status during the contact.
 	ReportProgress func(api.Status)
 }
@@ -98,7 +100,9 @@ func checkFileTypes(directory string) error {
 // openContact returns once the relay lists the contact, or startTimeout after the node has begun it.
 func openContact(ctx context.Context, relay api.Node, options Options) error {
 	status, err := relay.GetStatus(ctx)
-	if err == nil {
+	if err == nil && options.MemberAddress != "" {
+		_, err = relay.Connect(ctx, options.MemberAddress)
+	} else if err == nil {
 		_, err = options.Connect(ctx, status.ListenAddress)
 	}
 	for start := time.Now(); err == nil && len(status.Contacts) == 0 && time.Since(start) < startTimeout; {

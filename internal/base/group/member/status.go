@@ -1,11 +1,15 @@
 package member
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"courier/internal/api"
 )
+
+const changesTimeout = 30 * time.Second
 
 // GetStatus returns this member's view of its group.
 func (m *Member) GetStatus() api.Group {
@@ -34,7 +38,9 @@ func (m *Member) GetStatus() api.Group {
 		status.Members = append(status.Members, described)
 	}
 	for index, r := range reports {
-		status.Members[index].LagCommands, status.Members[index].LackingFiles = int(newest.CompleteIndex-r.CompleteIndex), int(newest.FileCount-r.FileCount)
+		if member := &status.Members[index]; member.HasReported() {
+			member.LagCommands, member.LackingFiles = int(newest.CompleteIndex-r.CompleteIndex), int(newest.FileCount-r.FileCount)
+		}
 	}
 	status.IsMember = m.view.hasMember(m.id)
 	for _, p := range m.peers {
@@ -43,6 +49,23 @@ func (m *Member) GetStatus() api.Group {
 		}
 	}
 	return status
+}
+
+// WaitForChanges returns once this member has applied the commands that the leader has by now, or after changesTimeout.
+func (m *Member) WaitForChanges(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, changesTimeout)
+	defer cancel()
+	var leaderIndex uint64
+	for dueAt := time.Now().Add(reportInterval); leaderIndex == 0 || m.mirror.GetProgress().CompleteIndex < leaderIndex; {
+		if !sleep(ctx, busyRetryInterval) {
+			return
+		}
+		m.mutex.Lock()
+		if p := m.findServingLeader(); leaderIndex == 0 && p != nil && p.reportedAt.After(dueAt) {
+			leaderIndex = p.report.CompleteIndex
+		}
+		m.mutex.Unlock()
+	}
 }
 
 // AddWarnings adds the warnings about status.Group.
@@ -74,6 +97,8 @@ func AddWarnings(status *api.Status) {
 	}
 	for _, member := range g.Members {
 		switch {
+		case !member.HasReported():
+			status.AddWarning("group_member_unreachable", "member %s at %s is unreachable: %s", member.Name, member.Address, member.Error)
 		case !member.IsReachable:
 			status.AddWarning("group_member_unreachable", "member %s at %s is unreachable and lacks %d files: %s", member.Name, member.Address, member.LackingFiles, member.Error)
 		case member.Error != "":

@@ -109,7 +109,7 @@ func (c pruneCheck) isSafe(latest *history.Entry) bool {
 	if isKnown {
 		return isSafe
 	}
-	err := c.registry.verifyFile(c.registry.lifetime, latest, c.registry.LocateFile(latest))
+	err := VerifyFile(c.registry.lifetime, c.registry.fs, c.registry.LocateFile(latest), latest.SizeBytes, latest.SHA256)
 	isSafe = err == nil || errors.Is(err, fs.ErrNotExist) && c.options.IgnoresMissing && !c.options.Archival.IsAwaited(latest.ID)
 	c.isSafeByID[latest.ID] = isSafe
 	return isSafe

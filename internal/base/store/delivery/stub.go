@@ -87,6 +87,11 @@ func (r *Registry) IsStub(entry *history.Entry, location string) bool {
 	return location == versionPath || r.tree.IsAbsent(versionPath)
 }
 
+// HasStub reports whether a hook has ever left a stub for entry.
+func (r *Registry) HasStub(entry *history.Entry) bool {
+	return len(r.stubs.listChecksums(entry.ID)) > 0
+}
+
 func (r *Registry) matchesStub(entry *history.Entry, location string) bool {
 	checksums := r.stubs.listChecksums(entry.ID)
 	if len(checksums) == 0 { // A read of the stub during its run would count as an upload of the stub.

@@ -3,6 +3,7 @@ package delivery
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,10 +15,11 @@ import (
 
 	"courier/internal/base/store/tree"
 	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
 )
 
-// maxVerifiedFiles bounds concurrent reads, beyond which a disk only seeks more.
-const maxVerifiedFiles = 8
+// MaxVerifiedFiles bounds concurrent reads, beyond which a disk only seeks more.
+const MaxVerifiedFiles = 8
 
 // ErrChanged is wrapped by errors that report a delivered file that no longer has its content.
 var ErrChanged = errors.New("content differs from the delivery")
@@ -29,7 +31,7 @@ func (r *Registry) VerifyDelivered(ctx context.Context, filter history.Filter, r
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(min(runtime.GOMAXPROCS(0), maxVerifiedFiles))
+	group.SetLimit(min(runtime.GOMAXPROCS(0), MaxVerifiedFiles))
 	scanErr := r.history.Scan(groupContext, filter, func(entry *history.Entry) error {
 		if r.HasFile(entry) {
 			group.Go(func() error { return r.verifyEntry(groupContext, entry, report) })
@@ -46,7 +48,7 @@ func (r *Registry) VerifyDelivered(ctx context.Context, filter history.Filter, r
 // A delivery can move or prune the file after the scan has read entry.
 func (r *Registry) verifyEntry(ctx context.Context, entry *history.Entry, report func(*history.Entry, error) error) error {
 	for path, failedPath := r.LocateFile(entry), ""; path != ""; path, failedPath = r.LocateFile(entry), path {
-		result := r.verifyFile(ctx, entry, path)
+		result := VerifyFile(ctx, r.fs, path, entry.SizeBytes, entry.SHA256)
 		if errors.Is(result, ErrChanged) && r.IsStub(entry, path) {
 			result = fmt.Errorf("%s is a stub of the delivery hook: %w", path, fs.ErrNotExist)
 		}
@@ -76,8 +78,9 @@ func (r *Registry) HasLaterCopy(entry *history.Entry) (bool, error) {
 	}), err
 }
 
-func (r *Registry) verifyFile(ctx context.Context, entry *history.Entry, path string) error {
-	info, err := r.fs.Lstat(path)
+// VerifyFile returns nil, an error wrapping [ErrChanged], or the error of the file system.
+func VerifyFile(ctx context.Context, fileSystem vfs.FS, path string, sizeBytes int64, expectedDigest [sha256.Size]byte) error {
+	info, err := fileSystem.Lstat(path)
 	switch {
 	case errors.Is(err, syscall.ENOTDIR) || err == nil && info.IsDir(): // The file was moved away before its path changed type.
 		return &fs.PathError{Op: "lstat", Path: path, Err: fs.ErrNotExist}
@@ -85,12 +88,12 @@ func (r *Registry) verifyFile(ctx context.Context, entry *history.Entry, path st
 		return err
 	case !info.Mode().IsRegular():
 		return fmt.Errorf("%w: mode is %s, expected a regular file", ErrChanged, info.Mode())
-	case info.Size() != entry.SizeBytes:
-		return fmt.Errorf("%w: size is %d bytes, expected %d", ErrChanged, info.Size(), entry.SizeBytes)
+	case info.Size() != sizeBytes:
+		return fmt.Errorf("%w: size is %d bytes, expected %d", ErrChanged, info.Size(), sizeBytes)
 	}
-	digest, err := tree.HashFile(ctx, r.fs, path)
-	if err == nil && digest != entry.SHA256 {
-		return fmt.Errorf("%w: SHA-256 is %x, expected %x", ErrChanged, digest, entry.SHA256)
+	digest, err := tree.HashFile(ctx, fileSystem, path)
+	if err == nil && digest != expectedDigest {
+		return fmt.Errorf("%w: SHA-256 is %x, expected %x", ErrChanged, digest, expectedDigest)
 	}
 	return err
 }
