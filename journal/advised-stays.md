@@ -34,3 +34,40 @@ The load that meets a deadline of 72 hours rises by 14%, from 0 to 29%, measured
 
 On real processes, with every driver complying and no meetings of vehicles, two fleets went from 32.3 to 20.5 hours and from 25.7 to 22.7.
 The simulator predicted 23.9 to 19.3 and 25.7 to 21.6.
+
+## A second fit
+The [replay](planner-refit.md) compared these rules on 36 to 90 forecasts. Each row is the change of `byte_p99` from the rule before it that was kept.
+
+| change | `byte_p99` | kept |
+| --- | --- | --- |
+| Each halving reserves 280 s, and a stay at the base uses all credit only for files of 8 hours, not of one | -1.4%, with a tenth less time | yes |
+| A stay may last 15 or 20 minutes, not 10 | -1.0%, -1.5% | 20 |
+| The threshold follows the link's rate | within 0.3% | no |
+| Two vehicles prolong their meeting if both drivers comply, and both pay | -1.1 to -1.8% | no |
+| The credit is limited to 20 minutes, not 60 | +2.4% | no |
+
+Saving matters more than spending: the slowest bytes come from a few days, and credit is worth most then. So the unspent budget is mostly no loss. It belongs to
+drivers who refuse and to vehicles that meet no fixed node. Stays at meetings would reach the latter, and are the only help for `chain` and `dispatched-handoffs`, which gain about 2%.
+I left them out because a driver's signal has no clear meaning while the vehicle is also at a station.
+
+I raised the limit to 20 minutes after seeds 21 and 22 had missed the targets, so the result is from new seeds. The simulator assumes that a driver who complies does so for any length.
+
+| against 0.4.0, 36 fleets each | `byte_p99` | worst fleet | `byte_p50` | contact time |
+| --- | --- | --- | --- | --- |
+| seeds 21 and 22, 10 minutes (92172c33): advised | -13.9% ± 2.1 | +2%, `chain` | -16.1% | 4.1% |
+| blind | -8.4% ± 1.9 | +1% | -6.7% | 4.2% |
+| seeds 31 and 32, 20 minutes (f7879729): advised | -14.0% ± 2.9 | +22%, `acklag` | -17.4% | 4.1%, at most 6.9% |
+| blind | -6.8% ± 2.0 | +24%, `acklag` | -6.9% | 4.2% |
+
+On that `acklag` fleet the same build without stays is 2% faster than 0.4.0, and both kinds of stay lose. I did not trace why.
+
+## On real processes
+`courier emulate` ran `station-errands`, with 15 to 19 nodes, 80% compliance and meetings. No run had a violation or an undelivered file. The figures are changes of `byte_p99`, with the simulator's in parentheses.
+
+| fleets | scale | stays | trips | latency without either, against the simulator's |
+| --- | --- | --- | --- | --- |
+| seeds 21 to 26, 7 days, stays of 10 minutes | 0.0002 | -19% (-12%), all six gain | -13% (-15%), all six gain | 1.14 to 1.55 |
+| seeds 22, 25 and 26, 4 days, stays of 20 minutes | 0.0015 | -11% (-7%), all three gain | -9% (-8%), one loses 3% | 0.98 to 1.13 |
+
+At the smaller scale the station sent old files again and again. A contact then lasts 0.1 to 0.4 s of the host's time, and a receiver confirms at most every 0.1 s, so I infer that
+the station missed most confirmations. The emulated drivers stayed up to five times as long as the simulated ones, partly because those runs go on after the last ack. I did not compare that with each vehicle's budget.

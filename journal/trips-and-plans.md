@@ -29,3 +29,38 @@ On the tuning seeds, with a plan: a computed risk of cancellation gained 3.5% in
 gained nothing, and a lower threshold for hand-offs cost 1.6%. With trips, weighing a broken trip 2.5 times as much changed nothing.
 
 The planner's parameters were fitted without these inputs, and it ranks a contact without booking a path. Both remain to be tried.
+
+## Why trips gain nothing there
+The Brier score of a vehicle's next visit of the base, forecast at the station, shows what the announcements contain. It is the mean of 18 fleets.
+
+| announcements | the peer | other holders |
+| --- | --- | --- |
+| none | 0.044 | 0.067 |
+| what the drivers intend | 0.036 | 0.060 |
+| the same stops with their true times | 0.031 | 0.050 |
+| the true next stop and its true time, at every call | 0.012 | 0.023 |
+
+The last row is about what the prototype knew. A perfect forecast [gains 12%](planner-refit.md#upper-bounds), and honest trips remove a sixth of the error. In the five dispatched families a driver knows
+only the present job, so no vehicle at the station has a trip to announce. In the others most vehicles keep one route, which their history shows.
+
+`station-errands` is the missing case: each trip leads to the base or to a work site, and only its driver knows which. I added that family after these results, so it is no part of the target.
+
+## After the refit
+Commit 92172c33 against 0.4.0, on seeds from 21, and f7879729 on seeds from 31 for `station-errands`. The last column is against the same build without the input.
+
+| input | fleets | `byte_p99` | worst fleet | `byte_p50` | the input alone |
+| --- | --- | --- | --- | --- | --- |
+| none | 36 mixed | -0.5% ± 0.5 | +8%, `weather` | +1.2% | |
+| trips | 36 mixed | -0.3% ± 0.7 | +12%, `late-acks` | +0.3% | +0.2% ± 0.5 |
+| none | 30 of `station-errands` | -1.2% ± 1.1 | +12% | +0.2% | |
+| trips | 30 of `station-errands` | -14.8% ± 1.6 | +5% | -17.9% | -13.8% |
+| none | 32 planned | -2.0% ± 0.9 | +12%, `timetable` | +2.5% | |
+| a plan | 32 planned | -5.8% ± 1.2 | +5%, `timetable` | +0.9% | -3.8% ± 0.9 |
+| a wrong plan | 32 planned | -1.8% ± 0.9 | +13%, `timetable` | +2.6% | +0.2% ± 0.4, at most +7% |
+| `cgr`, which knows the future | 32 planned | -13.6% ± 2.9 | +21%, `satellites` | -2.6% | |
+| stays of 10 minutes, trips and a link at the station | 36 mixed | -17.1% ± 3.4 | +2%, `chain` | -16.9% | |
+| the same with a link of 10 MB a day on each vehicle | 36 mixed | -19.1% ± 3.4 | -1% | -19.1% | |
+| stays of 20 minutes, trips and a link at the station (f7879729, seeds 31 and 32) | 36 mixed | -17.0% ± 2.9 | +7%, `dispatched-handoffs` | -18.3% | |
+| the same with the links on the vehicles | 36 mixed | -19.8% ± 2.7 | 0% | -20.8% | |
+
+The station's link carried 18 MB in a whole run, and the vehicles' links 2.4 GB together. With trips, `byte_p999` of one `late-acks` fleet rose by 82%. I did not trace that.
