@@ -28,6 +28,7 @@ the import and both confirmations. It checks P2, P5 and progress.
 | Versions | Setups | States | Time |
 | --- | --- | --- | --- |
 | 3 | 3,376 | 755,221 | 5 s |
+| 4, run once with `-versions 4`, before the last fix below | not recorded | not recorded | 471 s |
 
 `TestSearchFindsEachMutantOfTheRestoreRule` removes each of nine parts of the rule, and the search finds a violation for each.
 
@@ -52,3 +53,6 @@ An export may therefore exceed a relay's quota by 8 MiB. A standing reserve woul
 
 A base that had lost its whole history imported 1,000,000 rows in 18 s over loopback on tmpfs, on a loaded machine. The export was 40 MB.
 The peak RSS was 231 MiB at the station and 188 MiB at the base, or 652 MiB while that decoded every chunk at once.
+
+If the station was restored too, a watched file that it still has can now need `--accept-versions` (4 of 800 such histories). A confirming resend used to settle that,
+so the exemption `unconfirmed` is wider than it was.
