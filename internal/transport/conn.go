@@ -94,6 +94,8 @@ type tcpProgress struct {
 	dataPacketCount uint32
 	// timeoutCount is how often in a row the oldest packet has been retransmitted without an answer.
 	timeoutCount uint8
+	// isDrained reports that the peer's kernel has acknowledged every written byte.
+	isDrained bool
 }
 
 // silenceMonitor measures how long a Read has been waiting for the network. Time in which the
@@ -111,6 +113,7 @@ type silenceMonitor struct {
 
 // Read takes the progress of this node's own payload as a sign of life too. On a slow link, the
 // acknowledgements of the peer's heartbeats queue behind that payload, and TCP holds further ones back.
+// That ends with the queue, because the kernel of a stopped process also acknowledges a trickle of gossip.
 // Packets that arrive out of order or twice are one too: after a loss, the next readable packet queues behind them.
 func (m *silenceMonitor) Read(buffer []byte) (int, error) {
 	count, err := m.readWithTimeout(buffer, time.Duration(m.timeout.Load()))
@@ -135,7 +138,7 @@ func (m *silenceMonitor) readWithTimeout(buffer []byte, timeout time.Duration) (
 			return count, err
 		}
 		progress := m.readProgress()
-		hasProgressed := progress.ackedBytes >= m.ackedBytes+minProgressBytes
+		hasProgressed := progress.ackedBytes >= m.ackedBytes+minProgressBytes && !progress.isDrained
 		if addedCount := progress.dataPacketCount - previous.dataPacketCount; addedCount > 0 && !isFirstCheck {
 			m.repairPacketCount.Add(int64(addedCount))
 			hasProgressed = true

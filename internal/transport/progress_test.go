@@ -18,6 +18,7 @@ func TestReadOutlastsTheRepairOfALostPacket(t *testing.T) {
 		"nothing arrives":                  {tcpProgress{}, timeout},
 		"only heartbeats are acknowledged": {tcpProgress{ackedBytes: 27}, timeout},
 		"payload is acknowledged":          {tcpProgress{ackedBytes: 1200}, repairDuration + timeout},
+		"a stopped peer's kernel takes it": {tcpProgress{ackedBytes: 1200, isDrained: true}, timeout},
 		"packets arrive after a gap":       {tcpProgress{dataPacketCount: 1}, repairDuration + timeout},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -27,7 +28,8 @@ func TestReadOutlastsTheRepairOfALostPacket(t *testing.T) {
 				start := time.Now()
 				monitor := &silenceMonitor{Conn: local, readProgress: func() tcpProgress {
 					seconds := min(time.Since(start), repairDuration) / time.Second
-					return tcpProgress{ackedBytes: test.perSecond.ackedBytes * uint64(seconds), dataPacketCount: test.perSecond.dataPacketCount * uint32(seconds)}
+					rate := test.perSecond
+					return tcpProgress{ackedBytes: rate.ackedBytes * uint64(seconds), dataPacketCount: rate.dataPacketCount * uint32(seconds), isDrained: rate.isDrained}
 				}}
 				monitor.timeout.Store(int64(timeout))
 				_, err := monitor.Read(make([]byte, 1))
