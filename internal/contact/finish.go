@@ -47,10 +47,16 @@ func (c *Contact) returnUnsent() {
 	if next := c.sender.next; next != nil {
 		c.plan.ReturnUnsent(next.transfer, piece.IndexSet{})
 	}
+	hasFoundCut := false // Requests are streamed in order, so only the first unfinished range has begun.
 	for _, offer := range c.sender.offers {
 		var sent piece.IndexSet
 		if request := offer.request; request != nil {
-			sent = piece.CollectIndexes(request.ranges[:request.finishedCount.Load()])
+			finishedCount := int(request.finishedCount.Load())
+			sent = piece.CollectIndexes(request.ranges[:finishedCount])
+			if !hasFoundCut && finishedCount < len(request.ranges) && !request.isPreempted.Load() {
+				hasFoundCut = true
+				c.plan.NoteCutPiece(piece.ID{File: request.header.ID, Index: request.ranges[finishedCount].Index})
+			}
 		}
 		c.plan.ReturnUnsent(offer.transfer, sent)
 	}

@@ -205,3 +205,35 @@ func TestRelaysResumeTheirCopiesWhenTheStationFallsSilent(t *testing.T) {
 		time.Sleep(5 * time.Second)
 	})
 }
+
+func TestRelaysThatResumeTheirCutPiecesCarryDistinctOnes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, medium := roletest.NewFleet(t), &radio{bytesPerSecond: 4 * megabyte}
+		station := f.StartNode("station", fleet.RoleStation, 100*megabyte)
+		station.Send("large", 32*megabyte, api.SendOptions{})
+		var relays []*roletest.Node
+		for index := range 3 {
+			relays = append(relays, f.StartNode(fmt.Sprint("relay", index), fleet.RoleRelay, 100*megabyte))
+		}
+		// Each contact carries 1.6 of the 16 pieces.
+		for index := range 9 {
+			pair := connectByRadio(t, station, relays[index%len(relays)], medium)
+			time.Sleep(800 * time.Millisecond)
+			pair.cutLink()
+			time.Sleep(time.Minute)
+		}
+		var held piece.IndexSet
+		pieceCount := 0
+		for _, relay := range relays {
+			relay.GetCore().Node.WithState(func(s *node.State) {
+				for file := range s.Scheduler.Files() {
+					held, pieceCount = held.Union(file.Indexes), pieceCount+file.Indexes.Len()
+				}
+			})
+		}
+		if held.Len() != pieceCount || pieceCount < 12 {
+			t.Errorf("the relays store %d pieces with the indexes %v, expected at least 12 and no index twice", pieceCount, held)
+		}
+	})
+}

@@ -56,12 +56,18 @@ func (c *Contact) replaceParity(f *File, transfer *Transfer, parity, unheld piec
 	}
 }
 
+// NoteCutPiece reports, before [Contact.ReturnUnsent], that the peer may have stored a prefix of a piece.
+func (c *Contact) NoteCutPiece(id piece.ID) {
+	c.prefixes[id.File] = c.prefixes[id.File].Union(piece.NewIndexSet(id.Index))
+}
+
 // ReturnUnsent reports, before [Contact.End], that only the pieces in sent of an unconfirmed transfer have left
-// completely. The station issues its other indexes again.
+// completely. The station issues its other indexes again, except those of which the peer has a prefix: the peer
+// resumes them in its next contact, so another relay would carry a duplicate.
 func (c *Contact) ReturnUnsent(transfer Transfer, sent piece.IndexSet) {
 	offered, isOffered := c.offered[transfer.Header.ID]
 	if f := c.scheduler.inventory.find(transfer.Header.ID); isOffered && f != nil && c.peer.Role == fleet.RoleRelay {
-		f.issued = f.issued.Subtract(offered.Indexes.Subtract(sent))
+		f.issued = f.issued.Subtract(offered.Indexes.Subtract(sent).Subtract(c.prefixes[f.ID]))
 		if offered.IsPrimary && sent.Len() < offered.Count {
 			c.promoteTransfer(f)
 		}

@@ -190,6 +190,7 @@ func (t *transfer) keepPrefix() {
 	} else {
 		interrupted.Index = slices.Collect(t.whole.All())[0]
 	}
+	t.sender.contact.NoteCutPiece(piece.ID{File: header.ID, Index: interrupted.Index})
 	sentBytes := int64(t.getElapsedSeconds() * t.link.BytesPerSecond() / t.slowdown)
 	t.countBytes(0, sentBytes)
 	blockCount := int(sentBytes / int64(frameBytes+header.SealedBlockSize(0)))
