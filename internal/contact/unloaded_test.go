@@ -4,9 +4,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"courier/internal/api"
 	"courier/internal/fleet"
+	"courier/internal/knownbug"
 	"courier/internal/role/roletest"
 	"courier/internal/storage/vfs"
 )
@@ -38,5 +41,33 @@ func TestRelayIsUnloadedUntilTheBaseHasDeliveredAndAcked(t *testing.T) {
 	roletest.WaitUntil(t, "the contact is done and no longer unloaded", func() bool {
 		status := pair.sides[0].GetStatus()
 		return status.IsDone && !status.IsUnloaded
+	})
+}
+
+func TestUnloadedFileSurvivesACrashOfTheBase(t *testing.T) {
+	knownbug.Expect(t, "unloaded-files-are-not-durable", "needs another visit")
+	synctest.Test(t, func(t *testing.T) {
+		f := roletest.NewFleet(t)
+		base, station := f.StartNode("base", fleet.RoleBase, 100*megabyte), f.StartNode("station", fleet.RoleStation, 100*megabyte)
+		relay := f.StartNode("relay", fleet.RoleRelay, 100*megabyte)
+		station.Send("survey", megabyte, api.SendOptions{})
+		relay.Visit(station)
+		base.InjectFaults(func(op vfs.Op, path string) error {
+			if op == vfs.OpRead && strings.HasSuffix(path, ".part") {
+				time.Sleep(10 * time.Minute) // a long verification
+			}
+			return nil
+		})
+		pair := connectNodes(t, relay, base, 100*megabyte)
+		roletest.WaitUntil(t, "the relay is unloaded", func() bool { return pair.sides[0].GetStatus().IsUnloaded })
+		go pair.cutLink()
+		time.Sleep(time.Minute)
+		crashed := base.Disk.Crash(nil)
+		base.Disk = crashed
+		base.InjectFaults(func(vfs.Op, string) error { return nil })
+		time.Sleep(time.Minute)
+		if base.Monitor.GetStatus().DeliveredFiles != 1 {
+			t.Error("the file needs another visit, expected its delivery from staging/")
+		}
 	})
 }
