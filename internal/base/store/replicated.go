@@ -49,7 +49,7 @@ func (s groupDeliverer) LogIntents(batch []*delivery.Delivery) {
 		}, d)
 		if d.Entry.Outcome == history.Delivered && !isUnrelated[d.Entry.PathKey()] {
 			if latest, _ := s.history.GetLatest(d.Entry.PathKey()); latest != nil {
-				description.OccupantPath = s.layout.GetVersionPath(latest).String()
+				description.OccupantPath, description.OccupantBytes = s.layout.GetVersionPath(latest).String(), latest.SizeBytes
 			}
 		}
 		s.replicated.DescribeRename(d.SourcePath, description)

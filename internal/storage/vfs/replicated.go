@@ -40,7 +40,9 @@ type RenameDescription struct {
 	// Intent is committed atomically with the rename.
 	Intent []byte
 	// OccupantPath, unless empty, receives a file that a member still has at the destination although the leader has none.
-	OccupantPath string
+	// A file of another size than OccupantBytes is another version, and is set aside instead.
+	OccupantPath  string
+	OccupantBytes int64
 }
 
 // ConfirmLeadership is [Replicated.ConfirmLeadership]. It returns nil for any other file system.

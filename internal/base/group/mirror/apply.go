@@ -302,7 +302,7 @@ func (m *Mirror) applyDelivery(index uint64, o *operation, tree vfs.Tree) error 
 	if _, err := m.fs.Lstat(stagedPath); err != nil {
 		return ignoreAbsent(err)
 	}
-	if occupant, err := m.fs.Lstat(path); err == nil && occupant.Mode().IsRegular() && o.other != "" && !o.mayReplace {
+	if occupant, err := m.fs.Lstat(path); err == nil && occupant.Mode().IsRegular() && occupant.Size() == o.offset && o.other != "" && !o.mayReplace {
 		m.prepareChange(index, o.other, offsetCreated)
 		if err := m.placeFile(m.step, path, o.other, o.mode, false); err != nil && !isRefusal(err) {
 			return err

@@ -83,7 +83,7 @@ func (b *renameBatch) addDelivery(sourcePath, path string, mayReplace, isRename 
 		digest, intent = description.SHA256[:], wire.AppendUint64(wire.AppendBytes(nil, description.Intent), xxhash.Sum64(description.Intent))
 	}
 	if description.OccupantPath != "" {
-		o.other = f.findName(description.OccupantPath)
+		o.other, o.offset = f.findName(description.OccupantPath), description.OccupantBytes
 	}
 	var err error
 	if o.isCopiedAhead = isDescribed && bytes.Equal(copied.digest, digest) && f.mirror.renewBlob(copied.id); o.isCopiedAhead {

@@ -314,7 +314,9 @@ func TestFollowerKeepsWhatIsInTheWayOfADelivery(t *testing.T) {
 	requireSuccess(t, deliverFile(w.fs, "/work/output/taken", 1, []byte("first version")), w.leader.disk.Remove("/work/output/taken"))
 	requireSuccess(t, vfs.WriteFileAtomic(follower.disk, "/work/output/file", []byte("user's file"), 0o600),
 		vfs.WriteFileAtomic(follower.disk, "/work/output/directory", []byte("user's other file"), 0o600))
-	requireSuccess(t, deliverFile(w.fs, "/work/output/taken", 2, []byte("new"), vfs.RenameDescription{OccupantPath: "/work/versions/1"}))
+	requireSuccess(t, deliverFile(w.fs, "/work/output/taken", 2, []byte("new"), vfs.RenameDescription{OccupantPath: "/work/versions/1", OccupantBytes: 13}))
+	requireSuccess(t, vfs.WriteFileAtomic(follower.disk, "/work/output/stale", []byte("older version"), 0o600),
+		deliverFile(w.fs, "/work/output/stale", 5, []byte("new"), vfs.RenameDescription{OccupantPath: "/work/versions/2", OccupantBytes: 1}))
 	for id, name := range []string{"file", "directory/file"} {
 		requireSuccess(t, deliverFile(w.fs, "/work/output/"+name, uint64(id+3), []byte("new")))
 	}
@@ -327,7 +329,7 @@ func TestFollowerKeepsWhatIsInTheWayOfADelivery(t *testing.T) {
 		})
 		slices.Sort(contents[root])
 	}
-	if expected := "map[/work/output:[new new new] /work/set-aside:[user's file user's other file] /work/versions:[first version]]"; fmt.Sprint(contents) != expected {
+	if expected := "map[/work/output:[new new new new] /work/set-aside:[older version user's file user's other file] /work/versions:[first version]]"; fmt.Sprint(contents) != expected {
 		t.Errorf("the follower has %v, expected %s", contents, expected)
 	}
 }

@@ -30,7 +30,7 @@ func readSerial(d *wire.Decoder) serial { return serial{d.ReadUvarint(), d.ReadU
 type operationKind uint8
 
 const (
-	// kindPut gives the name a whole file. In a content area, other is [vfs.RenameDescription.OccupantPath] or empty.
+	// kindPut gives the name a whole file. In a content area, other and offset are the occupant of [vfs.RenameDescription].
 	kindPut operationKind = iota + 1
 	kindWrite
 	kindTruncate
