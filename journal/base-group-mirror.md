@@ -16,7 +16,7 @@ a staged file, so the absence of that file says after a crash that it was delive
 
 The version table is replicated too. Rebuilding it would take minutes at millions of rows, against 5 s for a failover.
 
-**A single base has no log.** The plan was one code path. A group of one with a log reaches 55 to 60% of a single base on small files, and 0.4.0 could not open its store during a rollback.
+**A single base has no log.** The plan was one code path. On small files a group of one with a log reaches 87 to 98% of a single base on ext4 and 60% on tmpfs, and 0.4.0 could not open its store during a rollback.
 So the base is the same code on `vfs.OS`, and `group add` founds the group in the running process. A group that has shrunk to one member keeps its log.
 
 A member that the log cannot reach copies an **export**: the names as they were at one checkpoint, kept by hard links while later commands are applied. A change log says which names
@@ -54,16 +54,21 @@ The second follower steps in when the first misses a report, falls behind, or is
 | A learner that had heard another learner while that was stale never asked again, and never started. | reading, after a slow join on separate machines | It probes stale members again. |
 | A leader with a nearly full disk refused every file, although its followers had room. | the fault case | It hands over if a majority without it has twice its space. Its staged bytes count as its own, or each leader would give up a large file halfway. |
 | A new leader exited with `address already in use`: a hook between fork and exec had the follower's listener. | the fault case, in 2 of 8 runs | It retries the bind. |
+| A new member copied a damaged file from its one source, and missed a file that only the third tree had. | fault cases of an independent tester | It checks each file against the history's hashes, and asks the others for the rest. |
+| A step was abandoned with an unsynced removal. The import then found nothing to do, and a power cut brought the file back. | simulation | The import syncs the directories that it has compared. |
+| An import took an older version with the same bytes for unchanged, and kept its time. | simulation | It compares the times too. |
 | A follower that was paused for 90% of the time ran out of descriptors. | the benchmark of acks | at most 8 segments ahead |
 | A deposed leader that greets a peer after its successor would be reported as a clone until that peer restarts. | reading; 6 pauses and partitions did not show it | It commits a barrier before each handshake message. |
 
 ## What stands in the way
 
 - **The leader sends files below 8 MiB twice.** Deferring those too would let a slow follower delay every ack.
-- **Each member creates each file.** On one machine the three share a disk and its journal, so figures from there understate a real group.
-- A copy of everything onto a tree that is not empty removes nothing from the content areas, and can bring back files that were taken.
+- **Each member creates each file,** and three reach about 40% of a single base on files of 1 kB. On one machine the three share a disk and its journal, so figures from there understate a real group.
+- A copy of everything onto a tree that is not empty removes nothing from the content areas, and can bring back files that were taken. A file that the hook has removed
+  meanwhile looks like the only copy in an archive. Telling them apart needs the set of archived files on the follower.
 - The leader sees a contact that a follower has forwarded as coming from that follower, so a link's `hosts` do not match it.
 - Pushes to the base are refused, because they would change only the leader. A rollout from member to member would need its own trial.
-- The simulation's checker still reports a repeated appearance in about 1 of 200 seeds with a lost member disk (1218 and 1365). In one, the new member copies a deposed leader's link in `versions/` as a separate file, and the
-  committed link then replaces it. In the other, two versions have the same bytes and time, and the checker seems to confuse them.
+- **The simulation still flags 11 of 595 seeds** (4000 to 4599 at 72336108). Of the six that were read, none lost a file. One (4384) is the stale file above. In 4135 a power cut undid an appearance, which an import then repeated as a
+  new inode, and in 4281 a copy of everything placed files again. In 4139 and 4514 the checker seems to confuse versions with the same bytes and time. 4076 is an index that the fault itself deleted on one member. Not read: 4222, 4338, 4508, 4509, 4520.
+  The checker needs the file's ID for each appearance before a sweep can run in CI.
 - Some seeds of the simulation with a group take another course when they run after other seeds. The cause is unknown, so replay a failure with the same `-seed` and `-trials`.
