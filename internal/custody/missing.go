@@ -76,6 +76,7 @@ func (m *listing) selectTopics() (topics []topic) {
 	if x := peer.exchange; x != nil {
 		l.updateScope(peer)
 		appendTopics, answered, x.answeredFeeds = l.appendScopedTopics, x.answeredFeeds, nil
+		l.updateDirectRelays(peer, func(released topic) { topics = appendTopics(topics, released, peer) })
 	}
 	l.visitChanges(cursor, peer, func(changed topic) {
 		if isThirdNode := changed.node != l.self.id && changed.node != peer.node; changed.kind != 0 || !isThirdNode || !peer.IsBacklogged {
@@ -98,7 +99,7 @@ func (m *listing) addFeed(selected topic) {
 		peer.exchange.planNeighbors(a)
 	}
 	cursor := peer.ensureCursor(a.id, a.incarnation, f.station)
-	if cursor == nil {
+	if cursor == nil || peer.direct.nodes[a.id] {
 		return
 	}
 	list := &m.other

@@ -30,6 +30,7 @@ type Summary struct {
 	logCursor, postponedCursor uint64
 
 	offered   offeredStation
+	direct    directRelays
 	forgotten forgottenHints
 	exchange  *exchange // nil unless the peer speaks protocol version 3
 }

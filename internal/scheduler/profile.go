@@ -136,7 +136,7 @@ func (s *Scheduler) endVisit(now fleet.Time, peer Peer, linkBytes int64, isCut b
 	if visit := s.findVisit(peer.ID); visit != nil {
 		const maxDurationSeconds = 365 * 24 * 3600
 		visit.DurationSeconds = int(min(max(now-visit.Start, 0), maxDurationSeconds))
-		visit.LinkBytes += linkBytes
+		visit.LinkBytes = max(visit.LinkBytes+linkBytes, 1) // 0 marks an open visit
 		visit.IsCut = isCut
 	}
 	switch {
