@@ -267,6 +267,11 @@ func (l *Ledger) listAllStationFacts(peer *Summary) (facts []*Record) {
 	for _, kind := range peer.exchange.differingKinds {
 		facts = peer.appendMissingFacts(facts, slices.Collect(l.iterateStationFacts(kind)))
 	}
+	for _, record := range facts {
+		if slices.Contains(prerequisiteKinds, record.kind) {
+			peer.backgroundFacts[record.factID] = true
+		}
+	}
 	peer.exchange.differingKinds = nil
 	return sortFacts(facts)
 }

@@ -236,6 +236,24 @@ func TestOfferFollowsTheCertificateAndTheClaimsOfItsStation(t *testing.T) {
 	}
 }
 
+func TestOfferDoesNotOvertakeACertificateInTheBackground(t *testing.T) {
+	_, stations, relays := buildFleet(t, 2)
+	c, station := beginContact(t, relays[0], relays[1]).exchangeRecords(), stations[0].self.id
+	isCertificate := func(record *Record) bool { return record.kind == KindCertificate && record.subject == station }
+	c.peers[0].QueueAllStations()
+	c.compareLedgers(0)
+	if _, other := relays[0].ListMissing(c.peers[0]); !slices.ContainsFunc(other, isCertificate) {
+		t.Fatal("the facts of all stations lack the station's certificate")
+	}
+	if !slices.ContainsFunc(relays[0].ListBeforeOffer(c.peers[0], station), isCertificate) {
+		t.Error("the records before the offer lack the certificate, which may still be queued behind them")
+	}
+	relays[0].Publish(&Health{})
+	if repeated := relays[0].ListBeforeOffer(c.peers[0], station); len(repeated) > 0 {
+		t.Errorf("the next offer repeats %d records", len(repeated))
+	}
+}
+
 func TestStationsThatShareARelayGetEachOthersClaimsButNotFacts(t *testing.T) {
 	base, stations, relays := buildFleet(t, 3)
 	carrier := startNode(2*firstTestRelayID, 1, stations[0].self.id, stations[1].self.id)

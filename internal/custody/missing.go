@@ -42,13 +42,28 @@ func (l *Ledger) ListBeforeOffer(peer *Summary, station fleet.NodeID) []*Record 
 	}
 	peer.offered = offeredStation{station, l.revision}
 	m := listing{ledger: l, peer: peer}
-	for _, kind := range []Kind{KindCertificate, KindRunOrder, KindClearance, KindVersionList} {
-		m.facts = peer.appendMissingFacts(m.facts, l.listFactsAbout(kind, station))
+	for _, kind := range prerequisiteKinds {
+		facts := l.listFactsAbout(kind, station)
+		peer.forgetBackgroundFacts(facts)
+		m.facts = peer.appendMissingFacts(m.facts, facts)
 	}
 	if x := peer.exchange; x != nil && x.receiverRole == fleet.RoleRelay && x.compared[station]&sectionStationReports == 0 && l.authorByID[station] != nil {
 		m.addFeed(topic{node: station})
 	}
 	return slices.Concat(sortFacts(m.facts), m.urgent, m.other)
+}
+
+// prerequisiteKinds are those of the facts that precede an offer.
+var prerequisiteKinds = []Kind{KindCertificate, KindRunOrder, KindClearance, KindVersionList}
+
+// forgetBackgroundFacts makes those of facts missing again that are in s.backgroundFacts.
+func (s *Summary) forgetBackgroundFacts(facts []*Record) {
+	for _, record := range facts {
+		if s.backgroundFacts[record.factID] {
+			delete(s.backgroundFacts, record.factID)
+			delete(s.facts, record.factID)
+		}
+	}
 }
 
 // offeredStation has the argument of the latest [Ledger.ListBeforeOffer], and the ledger's revision then.

@@ -21,6 +21,8 @@ type Summary struct {
 	stations []fleet.NodeID
 	facts    map[factID]bool
 	authors  map[fleet.NodeID]*authorCursor
+	// backgroundFacts has the facts of prerequisiteKinds that were listed as not urgent, and that an offer could overtake.
+	backgroundFacts map[factID]bool
 	// knownRangeCount sums the lengths of feedCursor.known.
 	knownRangeCount int
 	// maxFactCount is the size of facts at which it is next purged, or 0 before the first listing.
@@ -46,7 +48,7 @@ func (c *authorCursor) searchFeed(station fleet.NodeID) (index int, isFound bool
 
 // NewSummary returns the summary of a node that has no records and takes all.
 func NewSummary(node fleet.NodeID) *Summary {
-	return &Summary{node: node, facts: map[factID]bool{}, authors: map[fleet.NodeID]*authorCursor{}}
+	return &Summary{node: node, facts: map[factID]bool{}, backgroundFacts: map[factID]bool{}, authors: map[fleet.NodeID]*authorCursor{}}
 }
 
 // KnowsAuthor reports whether the peer has, or has been sent, a hint of node.
