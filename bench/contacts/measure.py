@@ -21,6 +21,7 @@ import disk_baseline
 import disks
 import fast_link
 import first_copy
+import idle_mesh
 import mix
 import overload
 import peak_memory
@@ -40,6 +41,7 @@ BENCHMARKS = [
     disks,
     fast_link,
     first_copy,
+    idle_mesh,
     mix,
     overload,
     peak_memory,
