@@ -238,6 +238,29 @@ func TestInquiryIsNoDuplicateWhileAForgottenVersionIsPossible(t *testing.T) {
 	}
 }
 
+func TestRestoredBaseReplacesTheFileOfAnOpenRowButNoOther(t *testing.T) {
+	recorded, offered, foreign := newSource(1, "a", 10), newSource(2, "b", 20), newSource(9, "b", 20)
+	for name, test := range map[string]struct {
+		occupant *sourceFile
+		hasHook  bool
+		expected history.Outcome
+	}{
+		"content of the row":      {offered, false, history.Delivered},
+		"other content":           {foreign, false, history.Conflict},
+		"possible stub of a hook": {foreign, true, history.Delivered},
+	} {
+		t.Run(name, func(t *testing.T) {
+			x, candidate, state := newMemoryFixture(t), newSource(3, "b", 40), newAnsweredState(3, collectIDs(recorded))
+			x.sendFiles(recorded)
+			state.archival.IsRequired = test.hasHook
+			x.restoreBase(state, testExport{rows: []*sourceFile{offered}})
+			x.writeFile("delivered/north/b", test.occupant.content)
+			x.sendFiles(candidate)
+			x.expectOutcome(candidate, test.expected)
+		})
+	}
+}
+
 func TestRestoredBaseReplacesOnlyFilesThatMayBeForgottenDeliveries(t *testing.T) {
 	recorded, forgotten, foreign := newSource(1, "a", 10), newSource(2, "a", 20), newSource(9, "a", 30)
 	known, ofOtherPath := collectIDs(recorded, forgotten), newSource(2, "b", 20)
@@ -252,7 +275,6 @@ func TestRestoredBaseReplacesOnlyFilesThatMayBeForgottenDeliveries(t *testing.T)
 		"another path is forgotten":     {"a", "a", known, testExport{rows: []*sourceFile{ofOtherPath}}, history.Conflict},
 		"a third path is forgotten":     {"c", "c", known, testExport{rows: []*sourceFile{ofOtherPath}}, history.Conflict},
 		"forgotten file of a new path":  {"b", "b", known, testExport{rows: []*sourceFile{ofOtherPath}}, history.Delivered},
-		"offered file without an ack":   {"b", "b", collectIDs(recorded), testExport{rows: []*sourceFile{ofOtherPath}}, history.Delivered},
 		"station that has lost a store": {"a", "a", collectIDs(recorded), testExport{wasRestored: true}, history.Delivered},
 		"forgotten version":             {"a", "a", known, testExport{rows: []*sourceFile{forgotten}}, history.Delivered},
 	} {

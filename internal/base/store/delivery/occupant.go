@@ -73,7 +73,7 @@ func (p *planner) findOccupiedPath(entry *history.Entry) (occupiedPath string, i
 func (r *Registry) identifyFile(in *placement.Input, info fs.FileInfo) (placement.Occupant, error) {
 	location := r.layout.GetOutputPath(in.Candidate).String()
 	if in.Latest != nil && (!in.WasRestored || !r.hasOtherVersionFile(in.Latest, info)) {
-		needsHash := in.WasRestored && (!in.IsPathRecorded || in.Latest.SHA256 == in.Candidate.SHA256)
+		needsHash := in.WasRestored && (!in.IsPathRecorded || len(in.OpenRows) > 0 || in.Latest.SHA256 == in.Candidate.SHA256)
 		if isLatest, err := r.tree.HasContent(location, in.Latest, needsHash); isLatest || err != nil {
 			return placement.LatestFile, err
 		}
@@ -103,7 +103,7 @@ func (r *Registry) hasForeignFile(candidate *history.Entry, stationPaths []strin
 	return false, nil
 }
 
-// isRecordedVersion reports whether the path of file has the content or the stub of one of its versions.
+// isRecordedVersion reports whether the path of file has the content or the stub of one of its versions or open rows.
 func (r *Registry) isRecordedVersion(file *history.Entry) (bool, error) {
 	location := r.layout.GetOutputPath(file).String()
 	var err error
@@ -111,6 +111,11 @@ func (r *Registry) isRecordedVersion(file *history.Entry) (bool, error) {
 		return false, r.lifetime.Err() // An unreadable file stays where it is.
 	}
 	versions, err := r.history.ListVersions(file.PathKey()) // A copy of the tree may have changed the time.
+	if rows := r.imports.rows.Load(); rows != nil && err == nil {
+		var open []*history.Entry
+		open, err = rows.ListVersions(file.PathKey())
+		versions = append(versions, open...)
+	}
 	return slices.ContainsFunc(versions, func(entry *history.Entry) bool { return entry.SHA256 == file.SHA256 || r.matchesStub(entry, location) }), err
 }
 

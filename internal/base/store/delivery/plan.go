@@ -184,7 +184,11 @@ func (p *planner) planDelivery(d *Delivery, in placement.Input) (err error) {
 func (p *planner) readHistory(candidate *history.Entry) (in placement.Input, err error) {
 	if in, err = p.readEntries(candidate); err == nil && in.WasRestored {
 		in.OpenRows, err = p.registry.listOpenRows(candidate, in.Latest)
-		in.IsPathRecorded = in.KnowsEveryOccupant()
+		known := in
+		if !p.registry.options.Restore.GetArchival().IsRequired { // Without a hook's stubs, the file of an open row has that row's hash.
+			known.OpenRows = nil
+		}
+		in.IsPathRecorded = known.KnowsEveryOccupant()
 		in.HasHeldCopy = slices.ContainsFunc(in.OpenRows, func(row *history.Entry) bool {
 			if row.ContentKey() != candidate.ContentKey() {
 				return false
