@@ -62,3 +62,45 @@ func TestResendAfterAnExpiredSuccessorWaitsForTheOperatorAtARestoredBase(t *test
 		x.expectOutput("table", "1")
 	})
 }
+
+func TestDuplicateOfAnUnarchivedFileIsImportedAsADuplicate(t *testing.T) {
+	knownbug.Expect(t, "imported-duplicate", "after the import")
+	runRestoreTest(t, func(x restoreFleet) {
+		x.base.SetDeliveryHook(func(map[string]string) error { return errors.New("the uplink is down") })
+		x.sendText("event", "1")
+		x.slow.Visit(x.station, x.base)
+		restore := x.backUpNode(x.base)
+		x.station.ReplaceStationStore()
+		id := x.sendText("event", "1")
+		x.slow.Visit(x.station, x.base, x.station)
+		x.expectDuplicate(id)
+		restore("delivered")
+		x.answerRequests()
+		if files := x.base.QueryFiles(api.FileQuery{Pattern: api.Path(id)}); len(files) != 1 || !files[0].Duplicate {
+			x.Errorf("after the import the base lists %+v, expected one duplicate", files)
+		}
+	})
+}
+
+func TestUnchangedWatchedFileNeedsNoOperatorAfterBothRestores(t *testing.T) {
+	knownbug.Expect(t, "watched-file-unconfirmed", "version_unconfirmed")
+	runRestoreTest(t, func(x restoreFleet) {
+		x.requireSuccess(x.station.Disk.Mkdir("/watched", 0o700), vfs.WriteFileAtomic(x.station.Disk, "/watched/event", []byte("1"), 0o600))
+		x.station.RestartWith(func(settings *config.Config) { settings.Watches = []config.Watch{{Directory: "/watched", Prefix: "."}} })
+		x.scanWatches()
+		x.base.SetDeliveryHook(func(map[string]string) error { return errors.New("the uplink is down") })
+		x.slow.Visit(x.station, x.base, x.station)
+		restoreBase, restoreStation := x.backUpNode(x.base), x.backUpNode(x.station)
+		x.sendText("forgotten", "2")
+		x.slow.Visit(x.station, x.base)
+		restoreBase("delivered")
+		restoreStation()
+		for range 2 {
+			x.slow.Visit(x.base, x.station, x.base)
+			x.scanWatches()
+			x.answerRequests()
+			x.confirmBase(api.Confirmation{})
+		}
+		x.expectWarning("version_unconfirmed", false)
+	})
+}

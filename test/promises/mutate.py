@@ -178,6 +178,8 @@ MUTATIONS = {
         "base/store/delivery", "in.AwaitsImport(entry.ID) || in.MayHaveReplacedLatest(), err", "false && in.WasRestored, err", "P5 |P3 the hook gets",
         "base-restore,hook-failure,moving-hook"),
     "lost-resend-stays-unarchived": Mutation("base/outlook.go", "s.archiveResentFiles()", "", "a node serves", scenario="SecondDiskLossTakesTheResends"),
+    "lost-resend-unreported": Mutation(
+        "station/catalogue.go", "failed.Contains(id)", "false && failed.Contains(id)", "station.TestOriginalIsUnavailableIfItsResendCannotBeRepeated"),
     "hook-reported-once": Mutation("base/store/maintain.go", "s.notifier.ReportHook()", "", "a missing hook", scenario="ReplacedBaseReportsThatItHasNoHook"),
     "default-settings-reported": Mutation(
         "push/readback.go", "config.FormatChanges(s.core.Config)", "config.FormatChanges(config.Default())", "the base shows", "push"),
