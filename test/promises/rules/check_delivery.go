@@ -160,7 +160,9 @@ func (c *checker) checkAcceptanceOfVersions() {
 	c.acceptanceIndex = c.index
 	var exemption Exemption
 	for _, file := range c.files {
-		exemption = max(exemption, c.findDoubtExemption(file))
+		if next := c.findDoubtExemption(file); next != "" && (exemption == "" || exemption == exemptionUnconfirmedWatch) {
+			exemption = next
+		}
 	}
 	c.checkRuleUnless(exemption, ruleRecovery, false, "the base needs --accept-versions")
 	lines := c.getNode(RoleBase).lines
@@ -177,7 +179,9 @@ func (c *checker) checkAcceptanceOfVersions() {
 // expired or lost a later version.
 func (c *checker) findDoubtExemption(file *fileState) Exemption {
 	hasExpiredSuccessor := slices.ContainsFunc(file.path.versions[file.Version+1:], func(later *fileState) bool { return later.countExpiries() > 0 })
-	return cmp.Or(exemptionUnconfirmed.grantIf(c.hasStationLostStore(file)), exemptionExpiredSuccessor.grantIf(hasExpiredSuccessor))
+	hasLostStore := c.hasStationLostStore(file)
+	return cmp.Or(exemptionUnconfirmed.grantIf(hasLostStore && !file.isWatchedNow()), exemptionExpiredSuccessor.grantIf(hasExpiredSuccessor),
+		exemptionUnconfirmedWatch.grantIf(hasLostStore))
 }
 
 // findAcceptanceExemption applies if the operator has let older versions replace file, of which no node has a trace or an ack.
