@@ -61,6 +61,13 @@ I raised the limit to 20 minutes after seeds 21 and 22 had missed the targets, s
 
 On that `acklag` fleet the same build without stays is 2% faster than 0.4.0, and both kinds of stay lose. I did not trace why.
 
+The sustained load at 72 hours rises by 14.8% ± 3.1, from -7% (`dispatched-handoffs`) to +37%. That is on only 15 fleets of seed 31, with 10 offered days instead of 21, because one search takes
+several minutes. The replay gives +25% on 34 tuning fleets with 21 days and stays of 10 minutes, which the simulator has not confirmed. This command would:
+
+```sh
+bench/routing/compare_builds.py mixed 41-42 'courier-0.4.0 --deadline 72h' 'bin/courier --stays 0.1 --deadline 72h' --keys sustained_load
+```
+
 ## On real processes
 `courier emulate` ran `station-errands`, with 15 to 19 nodes, 80% compliance and meetings. No run had a violation or an undelivered file. The figures are changes of `byte_p99`, with the simulator's in parentheses.
 
