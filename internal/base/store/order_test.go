@@ -340,3 +340,15 @@ func TestRestoredBaseReplacesItsOwnOlderDelivery(t *testing.T) {
 		x.expectOutcome(candidate, history.Delivered)
 	}
 }
+
+func TestRestoredBaseReplacesAnOpenRowAtAnAncestorOrADescendant(t *testing.T) {
+	for _, paths := range [][2]string{{"b", "b/c"}, {"b/c", "b"}} {
+		for isForeign, expected := range map[bool]history.Outcome{false: history.Delivered, true: history.Conflict} {
+			x, offered, candidate := newMemoryFixture(t), newSource(1, paths[0], 20), newSource(2, paths[1], 40)
+			x.restoreBase(newAnsweredState(2, custody.IDSet{}), testExport{rows: []*sourceFile{offered}})
+			x.writeFile(offered.outputName(), map[bool][]byte{false: offered.content, true: []byte("a file of a user")}[isForeign])
+			x.sendFiles(candidate)
+			x.expectOutcome(candidate, expected)
+		}
+	}
+}
