@@ -52,9 +52,9 @@ func TestDeepQueueCrossesShortContacts(t *testing.T) {
 		for range contactCount {
 			runCutContact(t, hop.sender, hop.receiver, contactBytes)
 		}
-		// The base also lists the files that it knows only from the station's catalogue.
+		// Neither a file that the base knows only from the catalogue nor a member of an incomplete bundle has arrived.
 		received := slices.DeleteFunc(hop.receiver.ListFiles(), func(file api.File) bool {
-			return file.PieceCount == 0 && file.State != fleet.FileDelivered
+			return file.PieceCount < max(file.RequiredPieces, 1) && file.State != fleet.FileDelivered
 		})
 		count := len(received)
 		for _, file := range received {
