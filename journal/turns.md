@@ -62,9 +62,9 @@ docs/measurements.md has the figures. At 1 Gbit/s without turns, 12 of the 240 c
 
 A profile of one relay in a mesh of 60 had half of its time in 18,000 signature checks of hints that it already held, because each arrives from every other relay. Those are now skipped. A mesh of 32 took 1.08 times the least time even before that.
 
-**The mesh of 60 is still open.** On a busy VM, 681 of 749 MB were exposed after 35 s, the relays had sent each other 1,275 MB, and they had used 235 CPU s. A stall had made the station try releasing its peers and judge that against the
+**The mesh of 60 stayed open.** On a busy VM, 681 of 749 MB were exposed after 35 s, the relays had sent each other 1,275 MB, and they had used 235 CPU s. A stall had made the station try releasing its peers and judge that against the
 stalled rate. I changed both, and have no result for it: on an idle VM the benchmark twice timed out while it waited for the connected relays to become idle. They kept about ten cores busy without any file, where 28 relays use a third of one.
-That growth, probably the flooding of profiles, is the thing to profile next.
+[A later entry](gossip-in-a-mesh.md) has the cause.
 
 **240 relays on an unlimited link** were delivered in two or three batches, because the deliverer's pause lasted a third of the run. The pause now ends after 256 MiB. One run on eight cores gave 84%, against 92 and 100% on four and 16 cores
 before, which is not a controlled comparison. The first tenth is delivered only after 2.5 of 4.6 s, and the base peaks at 840 MiB.
