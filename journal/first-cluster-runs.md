@@ -42,7 +42,7 @@ What stands in the way now:
 - The base's disk moves 44 GB where the limit counts 29, probably because a compressed payload is staged before it is expanded.
 - The station peaks at 725 MB, against a target of 256 MiB. It compresses on eight cores; I did not isolate that.
 
-The full reference day is 28 times as large and has not run.
+[Larger runs](full-size-runs.md) followed.
 
 ## Count: 500 stations, 2,000 vehicles and 16 gateways, on 17 machines
 
