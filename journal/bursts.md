@@ -76,3 +76,8 @@ generates and checks all files. 48 such relays unloaded in 4.3 s on tmpfs, which
 - **One fsync for each file.** On a fast disk `syncfs` is three times as quick, but its cost depends on all other writes to that file system.
 - **At the station,** 11 us are system calls, 7 the test for compressibility, 5 SQLite, and 3 the closing of bundles, which reads the rows again.
 - **A watch does not use bursts.** It accepts about 7,000 files a second, with three lookups and three timed calls for each.
+
+## Beside rsync in one run
+
+The figures above compare runs on different machines, which flattered courier. In alternation on one idle VM at 1d0dd892, three trials gave 23,332, 21,707 and 24,141 files a second against
+rsync's 22,699, 24,524 and 25,471. So courier is 5% behind, with 2.3 times the CPU time.
