@@ -45,9 +45,9 @@ func (in Input) isFollowedByRow(recorded *history.Entry) bool {
 // candidate, or after in.Latest if that is the candidate.
 func (in Input) MayHaveReplacedLatest() bool {
 	return in.Latest != nil && !slices.ContainsFunc(in.listLatestCopies(), func(recorded *history.Entry) bool {
-		// The operator ends the wait of a hook, but a candidate that follows another content stays a revert.
+		// The operator ends the wait of a hook, but a candidate that may follow another content stays a revert.
 		isWaived := in.Candidate.ID == in.Latest.ID && in.Accepted.Contains(recorded.ID)
-		return in.KnowsLaterVersions(recorded) && (isWaived || !in.isFollowedByRow(recorded))
+		return isWaived || in.provesLaterVersions(recorded) && !in.isFollowedByRow(recorded)
 	})
 }
 
