@@ -17,7 +17,7 @@ import struct
 import subprocess
 import time
 
-from operator_harness import IS_CONTROL, WORK_DIRECTORY, Node, generate_content, list_tree, mount_image, report_verdict, require_condition
+from operator_harness import BINARY, IS_CONTROL, WORK_DIRECTORY, Node, generate_content, list_tree, mount_image, report_verdict, require_condition
 
 LOOP_SET_STATUS64, LOOP_GET_STATUS64, LOOP_INFO_BYTES, SIZE_LIMIT_OFFSET = 0x4C04, 0x4C05, 232, 32
 FILE_COUNT = 6
@@ -36,6 +36,17 @@ def is_rebuilt() -> bool:
     return "rebuilt the relay index" in (WORK_DIRECTORY / "truck.log").read_text()
 
 
+def start_without_commands() -> None:
+    """Returns when the relay logs its start. The commands of Node.start_daemon can take longer than the whole rebuild."""
+    log_path, deadline = WORK_DIRECTORY / "truck.log", time.monotonic() + 60
+    with log_path.open("a") as log:
+        flags = ["--no-discovery", "--status-listen", "", "--listen", "127.0.0.1:0"]
+        truck.process = subprocess.Popen([BINARY, "run", "-d", truck.directory, *flags], stdout=log, stderr=log)
+    while "node started" not in log_path.read_text():
+        require_condition(lambda: time.monotonic() < deadline, "the relay starts", 0)
+        time.sleep(0.001)
+
+
 mount_image(WORK_DIRECTORY / "truck", 300 << 20, "mkfs.ext4", "-q", "-b", "4096", "-O", "^has_journal")
 loop_path = subprocess.check_output(["findmnt", "-no", "SOURCE", "--mountpoint", WORK_DIRECTORY / "truck"], text=True).strip()
 require_condition(lambda: loop_path.startswith("/dev/loop"), f"{loop_path} is a loop device", 0)
@@ -50,7 +61,7 @@ for _ in range(30):  # The rebuild can end before the signal. Only the setup rep
     truck.stop_daemon()
     (truck.directory / "store/relay/index.log").unlink()
     (WORK_DIRECTORY / "truck.log").unlink()
-    truck.start_daemon()
+    start_without_commands()
     assert truck.process
     truck.process.send_signal(signal.SIGSTOP)  # Only so that a small store is still being searched when the outage starts.
     if not is_rebuilt():
