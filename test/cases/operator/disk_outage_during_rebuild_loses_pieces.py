@@ -37,14 +37,18 @@ def is_rebuilt() -> bool:
 
 
 def start_without_commands() -> None:
-    """Returns when the relay logs its start. The commands of Node.start_daemon can take longer than the whole rebuild."""
-    log_path, deadline = WORK_DIRECTORY / "truck.log", time.monotonic() + 60
-    with log_path.open("a") as log:
+    """Returns when the relay has published its API. The commands of Node.start_daemon can take longer than the whole rebuild."""
+    api_path, deadline = truck.directory / "api.json", time.monotonic() + 60
+    api_path.unlink(missing_ok=True)
+    with (WORK_DIRECTORY / "truck.log").open("a") as log:
         flags = ["--no-discovery", "--status-listen", "", "--listen", "127.0.0.1:0"]
         truck.process = subprocess.Popen([BINARY, "run", "-d", truck.directory, *flags], stdout=log, stderr=log)
-    while "node started" not in log_path.read_text():
+    while not (api_path.exists() and api_path.stat().st_size):
         require_condition(lambda: time.monotonic() < deadline, "the relay starts", 0)
         time.sleep(0.001)
+    with open(api_path, "rb") as file:
+        os.fsync(file.fileno())
+    time.sleep(0.005)  # The relay truncates the file after writing it, and would exit if that failed.
 
 
 mount_image(WORK_DIRECTORY / "truck", 300 << 20, "mkfs.ext4", "-q", "-b", "4096", "-O", "^has_journal")
