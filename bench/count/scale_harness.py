@@ -81,7 +81,7 @@ def allocate_port() -> int:
     raise RuntimeError(f"no free port in {first}-{last}")
 
 
-def write_files(directory: Path, file_count: int, size_bytes: int, is_sparse: bool = False) -> None:
+def write_files(directory: Path, file_count: int, size_bytes: int, is_sparse: bool = False, generate_content: Callable[[int], bytes] = os.urandom) -> None:
     """Writes random files, or files of zeros that occupy no block, with a modification time one hour ago."""
     modified_at = time.time() - 3600
     for index in range(file_count):
@@ -92,7 +92,7 @@ def write_files(directory: Path, file_count: int, size_bytes: int, is_sparse: bo
         if is_sparse:
             os.ftruncate(descriptor, size_bytes)
         else:
-            os.write(descriptor, os.urandom(size_bytes))
+            os.write(descriptor, generate_content(size_bytes))
         os.utime(descriptor, (modified_at, modified_at))
         os.close(descriptor)
 
