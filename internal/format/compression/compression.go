@@ -57,14 +57,20 @@ type Result struct {
 func (codec *Codec) Encode(ctx context.Context, payload, digest io.Writer, content io.Reader, contentBytes int64, policy RecodingPolicy) (Result, error) {
 	e := encoder{payload: payload}
 	reader := chunkReader{content: content, policy: policy}
-	err := codec.runPipeline(ctx, contentBytes, reader.readChunk, codec.compressContent, writeContentTo(digest), e.writeChunk)
-	e.result.HasUnrecodedScans = reader.hasUnrecodedScans
-	if err != nil || len(e.table) == 0 {
+	if err := codec.runPipeline(ctx, contentBytes, reader.readChunk, codec.compressContent, writeContentTo(digest), e.writeChunk); err != nil {
 		return e.result, err
 	}
-	err = e.writePayload(e.table)
+	return e.finishPayload(&reader, contentBytes, codec.isLight)
+}
+
+// finishPayload writes the chunk table, if any chunk is compressed.
+func (e *encoder) finishPayload(reader *chunkReader, contentBytes int64, isLight bool) (Result, error) {
+	if e.result.HasUnrecodedScans = reader.hasUnrecodedScans; len(e.table) == 0 {
+		return e.result, nil
+	}
+	err := e.writePayload(e.table)
 	e.result.Encoding = manifest.Encoding{ContentBytes: contentBytes, TableBytes: uint32(len(e.table)), Checksum: e.checksum, RecodedChunkCount: e.recodedCount}
-	e.result.Encoding.HasLightModel = codec.isLight && e.recodedCount > 0
+	e.result.Encoding.HasLightModel = isLight && e.recodedCount > 0
 	return e.result, err
 }
 
@@ -97,6 +103,11 @@ func (r *chunkReader) readChunk(c *chunk) error {
 	if _, err := io.ReadFull(r.content, c.content); err != nil || r.hasUnrecodedScans {
 		return err
 	}
+	r.selectScans(c)
+	return nil
+}
+
+func (r *chunkReader) selectScans(c *chunk) {
 	switch scans := r.finder.FindScans(c.content); {
 	case len(scans) == 0:
 	case r.policy != nil && r.policy(c.index):
@@ -104,7 +115,6 @@ func (r *chunkReader) readChunk(c *chunk) error {
 	default:
 		r.policy, r.hasUnrecodedScans = nil, jpeg.CountBytes(scans) > c.contentBytes/2
 	}
-	return nil
 }
 
 // An encoder writes the bodies of chunks in order, and lists the compressed ones in a table.

@@ -1,6 +1,7 @@
 package compression
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 )
@@ -85,41 +86,56 @@ func rankFilters(sample []byte) filter {
 // a bit for each distinct value, since a short sample understates the entropy.
 func estimateEntropyBits(data []byte) (costBits float64) {
 	var counts [256]int32
-	for _, value := range data {
+	wholeBytes := len(data) &^ 7
+	for offset := 0; offset < wholeBytes; offset += 8 {
+		countBytes(&counts, binary.LittleEndian.Uint64(data[offset:]))
+	}
+	for _, value := range data[wholeBytes:] {
 		counts[value]++
 	}
-	var costsByCount [32]float64 // Short data has few distinct counts, and a logarithm costs more than 20 of its bytes.
 	for _, count := range &counts {
-		switch {
-		case count == 0:
-		case int(count) < len(costsByCount) && costsByCount[count] > 0:
-			costBits += costsByCount[count]
-		default:
-			valueBits := 1 + float64(count)*math.Log2E*math.Log(float64(len(data))/float64(count))
-			if costBits += valueBits; int(count) < len(costsByCount) {
-				costsByCount[count] = valueBits
-			}
+		if int(count) < len(costsByCount) {
+			costBits -= costsByCount[count]
+		} else {
+			costBits -= computeCountCost(int(count))
 		}
 	}
-	return costBits
+	return costBits + float64(len(data))*math.Log2(float64(max(len(data), 1)))
 }
+
+// computeCountCost returns by how many bits the entropy falls because one value occurs count times.
+func computeCountCost(count int) float64 { return float64(count)*math.Log2(float64(count)) - 1 }
+
+// costsByCount covers the counts of short data, for which a logarithm costs more than 20 of its bytes.
+var costsByCount = func() (costs [64]float64) {
+	for count := 1; count < len(costs); count++ {
+		costs[count] = computeCountCost(count)
+	}
+	return costs
+}()
+
+// isNoise examines only the last shortWindowBytes of a sample up to maxShortSampleBytes, whose acceptance it would otherwise
+// dominate. The threshold is then 5.6 standard deviations above the mean of random bytes.
+const maxShortSampleBytes, shortWindowBytes = 2048, 520
 
 // isNoise reports whether the bytes of sample are evenly distributed, and so are their differences at a
 // multiple of every supported item size. Neither a filter nor a predictor then helps.
 func isNoise(sample []byte) bool {
 	const maxLag, maxByteCount = 8, 2048
+	if len(sample) <= maxShortSampleBytes {
+		sample = sample[max(len(sample)-shortWindowBytes, 0):]
+	}
 	step := len(sample)/maxByteCount | 1
-	var counts [5][256]uint16 // of the bytes, and of their differences at the lags 5 to 8
+	var counts [5][256]int32 // of the bytes, and of their differences at the lags 5 to 8
 	byteCount := 0
-	for i := 0; i+maxLag < len(sample); i += step {
-		window := (*[maxLag + 1]byte)(sample[i:])
-		value := window[maxLag]
-		counts[0][value]++
-		counts[1][value-window[3]]++
-		counts[2][value-window[2]]++
-		counts[3][value-window[1]]++
-		counts[4][value-window[0]]++
-		byteCount++
+	for i := 0; i+2*maxLag <= len(sample); i += step * maxLag {
+		previous, values := binary.LittleEndian.Uint64(sample[i:]), binary.LittleEndian.Uint64(sample[i+maxLag:])
+		countBytes(&counts[0], values)
+		countBytes(&counts[1], subtractBytes(values, previous>>24|values<<40))
+		countBytes(&counts[2], subtractBytes(values, previous>>16|values<<48))
+		countBytes(&counts[3], subtractBytes(values, previous>>8|values<<56))
+		countBytes(&counts[4], subtractBytes(values, previous))
+		byteCount += maxLag
 	}
 	expectedCount := byteCount * byteCount / 2 / 256
 	for index := range counts {
@@ -132,4 +148,22 @@ func isNoise(sample []byte) bool {
 		}
 	}
 	return true
+}
+
+// countBytes adds the bytes of word to a histogram.
+func countBytes(counts *[256]int32, word uint64) {
+	counts[byte(word)]++
+	counts[byte(word>>8)]++
+	counts[byte(word>>16)]++
+	counts[byte(word>>24)]++
+	counts[byte(word>>32)]++
+	counts[byte(word>>40)]++
+	counts[byte(word>>48)]++
+	counts[byte(word>>56)]++
+}
+
+// subtractBytes subtracts each byte of b from that of a, modulo 256.
+func subtractBytes(a, b uint64) uint64 {
+	const highBits = 0x8080808080808080
+	return ((a | highBits) - b&^highBits) ^ (a^^b)&highBits
 }

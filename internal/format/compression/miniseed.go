@@ -47,7 +47,12 @@ func hasRecordHeader(content []byte) bool {
 // findRecordHeader returns the first header in data. The offset is -1 if there is none.
 func findRecordHeader(data []byte) (offset int, header recordHeader) {
 	for ; offset+frameBytes <= len(data); offset++ {
-		if data[offset] != 'M' && data[offset+7]&^' ' != 0 {
+		const lowBits = 0x0101010101010101
+		hasZeroByte := func(word uint64) bool { return (word-lowBits)&^word&(0x80*lowBits) != 0 }
+		if offset%8 == 0 && !hasZeroByte(binary.LittleEndian.Uint64(data[offset:])^'M'*lowBits) && !hasZeroByte(binary.LittleEndian.Uint64(data[offset+7:])&^(' '*lowBits)) {
+			offset += 7 // The next test would fail at 8 offsets.
+			continue
+		} else if data[offset] != 'M' && data[offset+7]&^' ' != 0 {
 			continue
 		}
 		isValid := false
