@@ -94,7 +94,7 @@ func (b *Backlog) Scan(ctx context.Context, ids custody.IDSet, filter history.Fi
 		return gone, err
 	}
 	var tested, skipped custody.IDSetBuilder
-	examinedCount := 0
+	examinedCount, anyPeriod := 0, history.Filter{Station: filter.Station, Pattern: filter.Pattern}
 	for _, current := range batches {
 		if examinedCount += current.Count; filter.Cursor.EndsSearch(examinedCount) {
 			return gone, nil
@@ -111,10 +111,11 @@ func (b *Backlog) Scan(ctx context.Context, ids custody.IDSet, filter history.Fi
 		if isCandidate && err == nil {
 			err = b.useTable(func(table *versions.Table) (err error) {
 				r := run{current, 0, current.Count}.locateRows()
-				entries, err = table.ListMatching(&r.Batch, r.firstIndex, r.count, func(id manifest.FileID, acceptedAt fleet.Time, path string) bool {
+				entries, err = table.ListMatching(&r.Batch, r.firstIndex, r.count, func(id manifest.FileID, path string) bool {
 					hasRows = true
-					return filter.Matches(id, acceptedAt, path) && ids.Contains(id)
+					return anyPeriod.Matches(id, 0, path) && ids.Contains(id)
 				})
+				entries = slices.DeleteFunc(entries, func(entry directory.Entry) bool { return !filter.OverlapsPeriod(entry.AcceptedAt, entry.AcceptedAt) })
 				return err
 			})
 		}

@@ -15,7 +15,7 @@ func (t *Table) FindBatches(paths []string) (numbers map[int64]bool, _ error) {
 	numbers, matchCount := map[int64]bool{}, 0
 	err := t.db.Transact(func(tx *database.Tx) error {
 		for _, path := range paths { // The digit follows the slash. A few other names lie in that range too.
-			for row := range tx.Query("SELECT id FROM versions INDEXED BY versions_by_path WHERE path >= ? AND path < ? LIMIT ?", path, path+"0", maxIndexedMatches) {
+			for row := range tx.Query("SELECT number FROM paths WHERE path >= ? AND path < ? LIMIT ?", path, path+"0", maxIndexedMatches) {
 				numbers[row.GetInt(0)/directory.MaxEntryCount] = true
 				matchCount++
 			}
@@ -30,12 +30,12 @@ func (t *Table) FindBatches(paths []string) (numbers map[int64]bool, _ error) {
 
 // ContainsText reports whether a path in batch contains one of texts. It is several times faster than [Table.ListMatching].
 func (t *Table) ContainsText(batch *Batch, texts []string) (isFound bool, _ error) {
-	arguments := []any{getRowID(batch, 0), getRowID(batch, batch.Count-1)}
+	arguments := []any{getNumber(batch, 0), getNumber(batch, batch.Count-1)}
 	for _, text := range texts {
-		arguments = append(arguments, text)
+		arguments = append(arguments, []byte(text))
 	}
 	err := t.db.Transact(func(tx *database.Tx) error {
-		isFound = tx.QueryInt("SELECT 1 FROM versions WHERE id BETWEEN ? AND ? AND (0"+strings.Repeat(" OR instr(path, ?)", len(texts))+") LIMIT 1", arguments...) == 1
+		isFound = tx.QueryInt("SELECT 1 FROM names WHERE first BETWEEN ? AND ? AND (0"+strings.Repeat(" OR instr(paths, ?)", len(texts))+") LIMIT 1", arguments...) == 1
 		return nil
 	})
 	return isFound, err

@@ -1,5 +1,5 @@
-// Package versions is the version table of a station: a row on disk for each member, which can be found by its ID
-// or by its path.
+// Package versions is the version table of a station: the directory entry of each member, which can be found by its ID or
+// by its path.
 //
 // The table is a cache of the spool files. It has no state of its own: rows are inserted and deleted a batch at a time,
 // and never change. docs/formats/station.md has the schema.
@@ -9,28 +9,31 @@ import (
 	"fmt"
 	"slices"
 
-	"courier/internal/fleet"
 	"courier/internal/format/manifest"
-	"courier/internal/format/wire"
 	"courier/internal/station/store/directory"
+	"courier/internal/storage/buffer"
 	"courier/internal/storage/database"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
 const (
-	// cacheBytes holds the inner pages of 10 million rows, so that a lookup reads one page of each tree.
-	cacheBytes = 24 << 20
+	// cacheBytes holds the inner pages of 10 million versions.
+	cacheBytes = 8 << 20
+	// groupLength divides [directory.MaxEntryCount].
+	groupLength = 32
 	// maxDescendantCount limits the files below one path that [Table.ListConflicting] returns.
 	maxDescendantCount = 1024
 )
 
-// The row ID of a version is its batch's number times [directory.MaxEntryCount], plus its index in the batch. Rows are
-// thus appended in order, and the index of paths refers to them in a few bytes.
+// The number of a version is its batch's number times [directory.MaxEntryCount], plus its index in the batch. A row of names or
+// entries has up to groupLength versions, from the one with its number on. Only paths has a row for each, which costs more than
+// the rest of a small file's commit.
 var migrations = []string{`
 CREATE TABLE batches (number INTEGER PRIMARY KEY, record BLOB NOT NULL);
-CREATE TABLE versions (id INTEGER PRIMARY KEY, path TEXT NOT NULL, version INTEGER NOT NULL, accepted_at INTEGER NOT NULL, entry BLOB NOT NULL);
-CREATE INDEX versions_by_path ON versions (path, version);
+CREATE TABLE names (first INTEGER PRIMARY KEY, paths BLOB NOT NULL);
+CREATE TABLE entries (first INTEGER PRIMARY KEY, entries BLOB NOT NULL);
+CREATE TABLE paths (path TEXT NOT NULL, version INTEGER NOT NULL, number INTEGER NOT NULL, PRIMARY KEY (path, version, number)) WITHOUT ROWID;
 CREATE TABLE bundles (name TEXT PRIMARY KEY, descriptor BLOB NOT NULL) WITHOUT ROWID`}
 
 // Table is an open version table. It is safe for concurrent use. The error of any method may wrap
@@ -52,26 +55,28 @@ func (t *Table) Sync() error { return t.db.Sync() }
 // Close is [database.DB.Close].
 func (t *Table) Close() error { return t.db.Close() }
 
-func getRowID(batch *Batch, index int) int64 {
+func getNumber(batch *Batch, index int) int64 {
 	return batch.Number*directory.MaxEntryCount + int64(index)
 }
 
 // InsertBatch adds batch, which summarizes entries, in the place of replaced.
 func (t *Table) InsertBatch(batch *Batch, entries []directory.Entry, replaced ...*Batch) error {
-	encoded, ends := make([]byte, 0, directory.TypicalEntryBytes*len(entries)), make([]int, len(entries)+1)
-	for index, entry := range entries { // Encoding needs no lock.
-		entry.Secret.Path = ""
-		encoded = directory.AppendEntry(encoded, &entry)
-		ends[index+1] = len(encoded)
-	}
+	memory := buffer.Acquire(directory.TypicalEntryBytes * len(entries))
+	defer buffer.Release(memory)
+	groups := encodeGroups(memory[:0], entries) // It needs no lock.
 	return t.db.Transact(func(tx *database.Tx) error {
 		for _, old := range replaced {
-			deleteBatch(tx, old)
+			if err := deleteBatch(tx, old); err != nil {
+				return err
+			}
 		}
 		tx.Exec("INSERT INTO batches VALUES (?, ?)", batch.Number, appendBatch(nil, batch))
-		tx.InsertRows("INSERT INTO versions", len(entries), func(values []any, index int) []any {
-			entry := &entries[index]
-			return append(values, getRowID(batch, index), entry.Secret.Path, entry.Secret.Version, entry.AcceptedAt, encoded[ends[index]:ends[index+1]])
+		for index, g := range groups {
+			tx.Exec("INSERT INTO names VALUES (?, ?)", getNumber(batch, index*groupLength), g.names)
+			tx.Exec("INSERT INTO entries VALUES (?, ?)", getNumber(batch, index*groupLength), g.entries)
+		}
+		tx.InsertRows("INSERT OR FAIL INTO paths", len(entries), func(values []any, index int) []any {
+			return append(values, entries[index].Secret.Path, entries[index].Secret.Version, getNumber(batch, index))
 		})
 		return nil
 	})
@@ -79,15 +84,19 @@ func (t *Table) InsertBatch(batch *Batch, entries []directory.Entry, replaced ..
 
 // DeleteBatch removes batch and its versions.
 func (t *Table) DeleteBatch(batch *Batch) error {
-	return t.db.Transact(func(tx *database.Tx) error {
-		deleteBatch(tx, batch)
-		return nil
-	})
+	return t.db.Transact(func(tx *database.Tx) error { return deleteBatch(tx, batch) })
 }
 
-func deleteBatch(tx *database.Tx, batch *Batch) {
+func deleteBatch(tx *database.Tx, batch *Batch) error {
+	first, last := getNumber(batch, 0), getNumber(batch, batch.Count-1)
+	entries, err := appendRange(make([]directory.Entry, 0, batch.Count), tx, first, last, nil)
+	for index := range entries {
+		tx.Exec("DELETE FROM paths WHERE path = ? AND version = ? AND number = ?", entries[index].Secret.Path, entries[index].Secret.Version, getNumber(batch, index))
+	}
 	tx.Exec("DELETE FROM batches WHERE number = ?", batch.Number)
-	tx.Exec("DELETE FROM versions WHERE id BETWEEN ? AND ?", getRowID(batch, 0), getRowID(batch, batch.Count-1))
+	tx.Exec("DELETE FROM names WHERE first BETWEEN ? AND ?", first, last)
+	tx.Exec("DELETE FROM entries WHERE first BETWEEN ? AND ?", first, last)
+	return err
 }
 
 // ListBatches returns all batches in the order of their numbers.
@@ -105,24 +114,14 @@ func (t *Table) ListBatches() (batches []Batch, err error) {
 	return batches, err
 }
 
-// appendEntries appends the rows of a query for the columns path and entry.
+// appendEntries appends the versions whose numbers a query returns.
 func appendEntries(entries []directory.Entry, tx *database.Tx, sql string, arguments ...any) (_ []directory.Entry, err error) {
 	for row := range tx.Query(sql, arguments...) {
-		if entries, err = appendEntry(entries, row.GetString(0), row.GetBytes(1)); err != nil {
+		if entries, err = appendRange(entries, tx, row.GetInt(0), row.GetInt(0), nil); err != nil {
 			break
 		}
 	}
 	return entries, err
-}
-
-func appendEntry(entries []directory.Entry, path string, encoded []byte) ([]directory.Entry, error) {
-	d := wire.NewDecoder(encoded)
-	entry := directory.ReadEntry(d)
-	if err := d.Finish(); err != nil {
-		return nil, fmt.Errorf("%w: the row of %q: %w", database.ErrDamaged, path, err)
-	}
-	entry.Secret.Path = path
-	return append(entries, entry), nil
 }
 
 func (t *Table) queryEntries(sql string, arguments ...any) (entries []directory.Entry, err error) {
@@ -136,30 +135,24 @@ func (t *Table) queryEntries(sql string, arguments ...any) (entries []directory.
 // ListRange returns count versions of batch from firstIndex on.
 func (t *Table) ListRange(batch *Batch, firstIndex, count int) (entries []directory.Entry, err error) {
 	err = t.db.Transact(func(tx *database.Tx) (err error) {
-		entries, err = appendEntries(make([]directory.Entry, 0, count), tx,
-			"SELECT path, entry FROM versions WHERE id BETWEEN ? AND ? ORDER BY id", getRowID(batch, firstIndex), getRowID(batch, firstIndex+count-1))
+		entries, err = appendRange(make([]directory.Entry, 0, count), tx, getNumber(batch, firstIndex), getNumber(batch, firstIndex+count-1), nil)
 		return err
 	})
 	return entries, err
 }
 
 // ListMatching returns those results of [Table.ListRange] for which isMatch is true. It decodes no other.
-func (t *Table) ListMatching(batch *Batch, firstIndex, count int, isMatch func(id manifest.FileID, acceptedAt fleet.Time, path string) bool) (entries []directory.Entry, err error) {
+func (t *Table) ListMatching(batch *Batch, firstIndex, count int, isMatch func(id manifest.FileID, path string) bool) (entries []directory.Entry, err error) {
 	err = t.db.Transact(func(tx *database.Tx) (err error) {
-		firstRowID := getRowID(batch, 0)
-		for row := range tx.Query("SELECT id, path, accepted_at, entry FROM versions WHERE id BETWEEN ? AND ? ORDER BY id", getRowID(batch, firstIndex), getRowID(batch, firstIndex+count-1)) {
-			if path := row.GetString(1); isMatch(batch.GetID(int(row.GetInt(0)-firstRowID)), fleet.Time(row.GetInt(2)), path) {
-				if entries, err = appendEntry(entries, path, row.GetBytes(3)); err != nil {
-					break
-				}
-			}
-		}
+		entries, err = appendRange(nil, tx, getNumber(batch, firstIndex), getNumber(batch, firstIndex+count-1), func(number int64, path string) bool {
+			return isMatch(batch.GetID(int(number%directory.MaxEntryCount)), path)
+		})
 		return err
 	})
 	return entries, err
 }
 
-const latestQuery = "SELECT path, entry FROM versions WHERE path = ? ORDER BY version DESC, id DESC LIMIT 1"
+const latestQuery = "SELECT number FROM paths WHERE path = ? ORDER BY version DESC, number DESC LIMIT 1"
 
 // ListLatest returns the highest version of path, if it has any.
 func (t *Table) ListLatest(path string) ([]directory.Entry, error) {
@@ -172,7 +165,7 @@ func (t *Table) SelectKnownPaths(paths []string) (map[string]bool, error) {
 	return isKnown, t.db.Transact(func(tx *database.Tx) error {
 		for len(remaining) > 0 {
 			skippedCount := len(remaining)
-			for row := range tx.Query("SELECT path FROM versions WHERE path >= ? ORDER BY path LIMIT 1", remaining[0]) {
+			for row := range tx.Query("SELECT path FROM paths WHERE path >= ? ORDER BY path LIMIT 1", remaining[0]) {
 				var isFound bool
 				if skippedCount, isFound = slices.BinarySearch(remaining, row.GetString(0)); isFound {
 					isKnown[remaining[skippedCount]] = true
@@ -187,7 +180,7 @@ func (t *Table) SelectKnownPaths(paths []string) (map[string]bool, error) {
 
 // ListVersions returns the versions of path in ascending order.
 func (t *Table) ListVersions(path string) ([]directory.Entry, error) {
-	return t.queryEntries("SELECT path, entry FROM versions WHERE path = ? ORDER BY version, id", path)
+	return t.queryEntries("SELECT number FROM paths WHERE path = ? ORDER BY version, number", path)
 }
 
 // ListConflicting returns the versions that cannot exist together with a file at path: the highest of each of its
@@ -199,12 +192,11 @@ func (t *Table) ListConflicting(path string) (entries []directory.Entry, err err
 				return err
 			}
 		}
-		first, end := path+"/", path+"0"                                                                 // The digit follows the slash.
-		if tx.QueryInt("SELECT 1 FROM versions WHERE path >= ? AND path < ? LIMIT 1", first, end) == 0 { // Preparing to sort is slow.
+		first, end := path+"/", path+"0"                                                              // The digit follows the slash.
+		if tx.QueryInt("SELECT 1 FROM paths WHERE path >= ? AND path < ? LIMIT 1", first, end) == 0 { // Preparing to sort is slow.
 			return nil
 		}
-		entries, err = appendEntries(entries, tx, `SELECT path, entry FROM versions WHERE id IN
-			(SELECT id FROM versions INDEXED BY versions_by_path WHERE path >= ? AND path < ? ORDER BY id DESC LIMIT ?)`, first, end, maxDescendantCount)
+		entries, err = appendEntries(entries, tx, "SELECT number FROM paths WHERE path >= ? AND path < ? ORDER BY number DESC LIMIT ?", first, end, maxDescendantCount)
 		return err
 	})
 	return entries, err
