@@ -3,13 +3,14 @@ package store
 import (
 	"bytes"
 	"context"
-	"slices"
 	"time"
 
+	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
 	"courier/internal/station/store/directory"
 	"courier/internal/station/store/ingest"
 	"courier/internal/station/store/tips"
+	"courier/internal/storage/buffer"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
@@ -31,6 +32,8 @@ type BurstFile struct {
 	SourcePath, Path string
 	// SizeBytes is the size with which the caller has found a regular file at SourcePath.
 	SizeBytes int64
+	// IsExpected, unless it is nil, must be true of the stamp under which the file is read.
+	IsExpected func(vfs.Stamp) bool
 	// Accepted is set by [Station.AcceptBurst] once the file is durable.
 	Accepted *File
 }
@@ -50,14 +53,14 @@ func (s *Station) AcceptBurst(ctx context.Context, common Request, files []Burst
 	}
 	indexes, unlockPaths := s.lockedPaths.TryLockEach(paths)
 	defer unlockPaths()
+	isNew, err := s.SelectNewPaths(paths)
 	selected := make([]*BurstFile, 0, len(files))
 	for _, index := range indexes {
-		if manifest.ValidatePath(paths[index]) == nil {
+		if err == nil && isNew[index] && manifest.ValidatePath(paths[index]) == nil {
 			selected = append(selected, &files[index])
 		}
 	}
-	selected, err := s.selectNewPaths(selected)
-	if err != nil || len(selected) == 0 {
+	if len(selected) == 0 {
 		return false
 	}
 	var totalBytes int64
@@ -70,42 +73,49 @@ func (s *Station) AcceptBurst(ctx context.Context, common Request, files []Burst
 		return false
 	}
 	defer s.memory.smallFiles.Release(2 * totalBytes)
-	sources := s.inputs.ReadBurst(common.FS, shortSources)
-	s.storeBurst(ctx, common, selected, sources)
-	return len(sources) < len(selected)
+	contents, release := s.inputs.ReadBurst(common.FS, shortSources)
+	defer release()
+	s.storeBurst(ctx, common, selected, contents)
+	return len(contents) < len(selected)
 }
 
-// selectNewPaths returns most of the files whose paths have no version. It asks in the order of [Station.GetLatest].
-func (s *Station) selectNewPaths(files []*BurstFile) ([]*BurstFile, error) {
-	paths, keys := make([]string, len(files)), make([]history.PathKey, len(files))
-	for index, file := range files {
-		paths[index], keys[index] = file.Path, history.PathKey{Station: s.options.Self, Path: file.Path}
+// SelectNewPaths reports for most of paths that [Station.GetLatest] has no result, and for no others. It asks in the same order.
+func (s *Station) SelectNewPaths(paths []string) (isNew []bool, _ error) {
+	keys := make([]history.PathKey, len(paths))
+	for index, path := range paths {
+		keys[index] = history.PathKey{Station: s.options.Self, Path: path}
 	}
 	hasRow, err := s.backlog.SelectKnownPaths(paths)
 	if err != nil {
 		return nil, err
 	}
+	isNew = make([]bool, len(paths))
 	s.mutex.Lock()
-	files = slices.DeleteFunc(files, func(file *BurstFile) bool { return hasRow[file.Path] || s.newestSources[file.Path] != nil })
+	for index, path := range paths {
+		isNew[index] = !hasRow[path] && s.newestSources[path] == nil
+	}
 	s.mutex.Unlock()
 	isUnrelated, err := s.history.SelectUnrelated(keys)
-	return slices.DeleteFunc(files, func(file *BurstFile) bool {
-		return !isUnrelated[history.PathKey{Station: s.options.Self, Path: file.Path}]
-	}), err
+	for index, key := range keys {
+		isNew[index] = isNew[index] && isUnrelated[key]
+	}
+	return isNew, err
 }
 
-// storeBurst commits the files that have a source, unless their whole size does not fit at once.
-func (s *Station) storeBurst(ctx context.Context, common Request, files []*BurstFile, sources []*ingest.ShortFile) {
+// storeBurst commits the files that have a content, unless their whole size does not fit at once.
+func (s *Station) storeBurst(ctx context.Context, common Request, files []*BurstFile, contents []ingest.ShortContent) {
 	hasIncrements := s.countIncrements() > 0
 	var totalBytes int64
 	var newestModTime time.Time
-	for index, file := range sources {
-		if file != nil && hasIncrements && (s.tips.FindName(vfs.GetStamp(file.Info).Inode) != "" || s.tips.ReadTip(tips.GetName(files[index].Path)) != nil) {
-			sources[index] = nil
-		} else if file != nil {
-			if totalBytes += file.Info.Size(); file.Info.ModTime().After(newestModTime) {
-				newestModTime = file.Info.ModTime() // The burst leaves space to every waiter that one of its files would.
-			}
+	for index, content := range contents {
+		if content.Info == nil {
+			continue
+		}
+		file, stamp := files[index], vfs.GetStamp(content.Info)
+		if file.IsExpected != nil && !file.IsExpected(stamp) || hasIncrements && (s.tips.FindName(stamp.Inode) != "" || s.tips.ReadTip(tips.GetName(file.Path)) != nil) {
+			contents[index].Info = nil
+		} else if totalBytes += stamp.SizeBytes; stamp.ModTime.After(newestModTime) {
+			newestModTime = stamp.ModTime // The burst leaves space to every waiter that one of its files would.
 		}
 	}
 	whole := &acceptance{Input: ingest.NewDerivedInput(ctx, common, nil, totalBytes, newestModTime)}
@@ -114,28 +124,46 @@ func (s *Station) storeBurst(ctx context.Context, common Request, files []*Burst
 	}
 	defer s.beginStoring(whole)()
 
-	encoded := bytes.NewBuffer(make([]byte, 0, totalBytes)) // a payload is never longer than its content
-	payloads, stored := make([]payload, 0, len(sources)), make([]*BurstFile, 0, len(sources))
-	in, a := &ingest.Input{}, &acceptance{}
-	for index, file := range sources {
-		if file == nil {
-			continue
+	memory := buffer.Acquire(int(totalBytes)) // a payload is never longer than its content
+	defer buffer.Release(memory)
+	payloads := bytes.NewBuffer(memory[:0])
+	entries, stored := make([]directory.Entry, 0, len(contents)), make([]*BurstFile, 0, len(contents))
+	in := &ingest.Input{Request: common, Context: ctx}
+	a := &acceptance{Input: in, isMember: true}
+	err := s.codec.UseShortEncoder(func(encoder compression.ShortEncoder) {
+		for index, content := range contents {
+			if content.Info == nil || ctx.Err() != nil {
+				continue
+			}
+			in.SourcePath, in.Path, in.Info = files[index].SourcePath, files[index].Path, content.Info
+			entries, stored = append(entries, s.encodeMember(a, encoder, content.Data, payloads)), append(stored, files[index])
 		}
-		*in = ingest.Input{Request: common, Context: ctx, File: file, Info: file.Info}
-		in.SourcePath, in.Path = files[index].SourcePath, files[index].Path
-		*a = acceptance{Input: in, reservedBytes: file.Info.Size(), releaseSpace: whole.releaseSpace, isMember: true}
-		start := encoded.Len()
-		if src, err := s.encodeInput(a, encoded); err == nil {
-			payloads, stored = append(payloads, a.newPayload(src, encoded.Bytes()[start:])), append(stored, files[index])
-		}
-	}
+	})
 	s.markCommitting(whole)
-	if len(payloads) == 0 || s.commitMembers(payloads) != nil {
+	if err != nil || len(entries) == 0 || s.commitBatch(entries, [][]byte{payloads.Bytes()}, whole.releaseSpace) != nil {
 		return
 	}
-	described := make([]File, len(payloads))
-	for index, p := range payloads {
-		described[index] = p.source.describeFile()
+	described := make([]File, len(entries))
+	for index := range entries {
+		described[index] = describePending(entries[index].Header, &entries[index].Secret, entries[index].Origin)
 		stored[index].Accepted = &described[index]
 	}
+}
+
+// encodeMember is encodeInput for content that is in memory, and whose space is reserved.
+func (s *Station) encodeMember(a *acceptance, encoder compression.ShortEncoder, content []byte, payloads *bytes.Buffer) directory.Entry {
+	var policy compression.RecodingPolicy
+	if s.options.GetRecodingConditions != nil {
+		policy = s.newRecodingPolicy(a, false)
+	}
+	a.encoded, _ = encoder.Encode(payloads, content, policy) // A buffer takes every write.
+	s.reportRoundTrip(a)
+	hasher := manifest.NewHasher(s.chooseHeader(a, a.Info.Size()))
+	_, _ = hasher.Write(content)
+	digest, checkpoints := hasher.Sum()
+	header, secret := s.identifyFile(a, digest)
+	if !secret.IsEncoded() {
+		secret.Checkpoints = checkpoints
+	}
+	return directory.Entry{Header: header, Secret: secret, Origin: encodeOrigin(a.Request)}
 }

@@ -125,17 +125,9 @@ func (s *Station) markCommitting(a *acceptance) {
 
 // writeSpool stores small files in a new spool file.
 func (s *Station) writeSpool(payloads []payload) error {
-	file, writer, err := s.fillSpool(payloads)
-	if err != nil {
-		return err
-	}
-	return s.commitSpool(file, writer, payloads)
-}
-
-func (s *Station) fillSpool(payloads []payload) (*spoolFile, *spool.Writer, error) {
 	file, writer, err := s.createSpool()
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	if len(payloads) > 1 {
 		writer.Append(encodeLeadingDirectory(payloads))
@@ -147,7 +139,7 @@ func (s *Station) fillSpool(payloads []payload) (*spoolFile, *spool.Writer, erro
 			writer.Append(m.Encoded)
 		}
 	}
-	return file, writer, nil
+	return s.commitSpool(file, writer, payloads)
 }
 
 func encodeLeadingDirectory(payloads []payload) []byte {
@@ -163,24 +155,18 @@ func encodeLeadingDirectory(payloads []payload) []byte {
 	return directory.EncodeLeading(leading)
 }
 
-// commitSpool makes a spool file durable and registers its sources.
+// commitSpool makes a spool file durable, which is the moment of acceptance, and registers its sources.
 func (s *Station) commitSpool(file *spoolFile, writer *spool.Writer, payloads []payload) error {
-	if _, err := sealSpool(file, writer, payloads); err != nil {
-		return err
-	}
-	s.registerSpool(file, payloads)
-	return nil
-}
-
-// sealSpool makes a spool file durable, which is the moment of acceptance.
-func sealSpool(file *spoolFile, writer *spool.Writer, payloads []payload) (directory.Directory, error) {
 	for _, p := range payloads {
 		p.source.spool = file
 		file.payloadBytes += p.source.SizeBytes
 		file.sources = append(file.sources, p.source)
 	}
-	described := file.describeDirectory()
-	return described, writer.Commit(directory.Append(nil, described))
+	if err := writer.Commit(directory.Append(nil, file.describeDirectory())); err != nil {
+		return err
+	}
+	s.registerSpool(file, payloads)
+	return nil
 }
 
 func (s *Station) registerSpool(file *spoolFile, payloads []payload) {
@@ -196,6 +182,11 @@ func (s *Station) registerSpool(file *spoolFile, payloads []payload) {
 			file.sources = slices.DeleteFunc(file.sources, func(src *source) bool { return src == p.source })
 		}
 	}
+	s.registerFile(file)
+}
+
+// registerFile requires s.mutex.
+func (s *Station) registerFile(file *spoolFile) {
 	s.index.AddFile(file.name, file.describeDirectory())
 	s.addSpool(file)
 	s.newestSources.addSources(slices.DeleteFunc(slices.Clone(file.sources), func(src *source) bool { return !src.isListed() }))

@@ -26,11 +26,15 @@ func (s *Station) encodeInput(a *acceptance, destination io.Writer) (src *source
 	if a.delta.IsSpliced() && a.encoded.Encoding.IsZero() { // the file's SHA-256 cannot vouch for the payload alone
 		a.encoded.Encoding = manifest.Encoding{ContentBytes: a.encoded.PayloadBytes, Checksum: uint32(checksum)}
 	}
+	s.reportRoundTrip(a)
+	return s.createSource(a, hasher)
+}
+
+func (s *Station) reportRoundTrip(a *acceptance) {
 	if a.encoded.RoundTripErr != nil {
 		s.options.Logger.Warn("compression failed its check, so part of the file is stored as it is; test the computer's memory",
 			"path", a.Path, "error", a.encoded.RoundTripErr)
 	}
-	return s.createSource(a, hasher)
 }
 
 // The longest waits for other acceptances before an input reserves its estimate: if dropping copies can make room for its

@@ -69,12 +69,15 @@ func (s *Station) openHistory() (err error) {
 
 // describeFile returns the file of a source, without its loss.
 func (src *source) describeFile() File {
-	entry := history.NewEntry(src.Header, src.secret)
-	entry.Origin = src.origin.Value()
-	entry.ID = src.getFileID()
+	return describePending(src.Header, &src.secret, src.origin.Value())
+}
+
+func describePending(header manifest.Header, secret *manifest.Secret, origin string) File {
+	entry := history.NewEntry(header, *secret)
+	entry.Origin, entry.ID = origin, secret.GetFileID(header)
 	return File{
-		Entry: entry, State: fleet.FileAccepted, K: src.K, LossTolerance: src.LossTolerance,
-		PayloadID: src.ID, HasReference: src.secret.Delta.HasReference(), IsInquiry: src.isInquiry(),
+		Entry: entry, State: fleet.FileAccepted, K: header.K, LossTolerance: header.LossTolerance,
+		PayloadID: header.ID, HasReference: secret.Delta.HasReference(), IsInquiry: secret.Delta != nil && secret.Delta.Kind == manifest.DeltaInquiry,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"courier/internal/format/manifest"
 	"courier/internal/scheduler/bundling"
+	"courier/internal/station/store/directory"
 )
 
 // issueID returns the ID of a. That of a member is only the start of its block, until issueMemberIDs.
@@ -26,15 +27,15 @@ func (s *Station) issueID(a *acceptance) manifest.FileID {
 }
 
 // issueMemberIDs gives the members of one commit consecutive IDs.
-func (s *Station) issueMemberIDs(payloads []payload) {
+func (s *Station) issueMemberIDs(entries []directory.Entry) {
 	var block uint32
-	paths := make([]string, len(payloads))
-	for index, p := range payloads {
-		block, paths[index] = max(block, p.source.ID.GetBlock()), p.source.secret.Path
+	paths := make([]string, len(entries))
+	for index := range entries {
+		block, paths[index] = max(block, entries[index].ID.GetBlock()), entries[index].Secret.Path
 	}
 	first := s.sequences.ReserveNumbers(block, paths...)
-	for index, p := range payloads {
-		p.source.ID.Sequence = first + uint32(index)
+	for index := range entries {
+		entries[index].ID.Sequence = first + uint32(index)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-	"unique"
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
@@ -135,30 +134,40 @@ func (s *Station) CountSingleRoom() int {
 	return max(conditions.MaxSingleCount-s.totals.fileCount, 0)
 }
 
-// commitMembers is writeSpool for the members of one class. It gives them consecutive IDs, so that the IDs of a bundle, and
-// their ack, are a few ranges.
+// commitMembers is writeSpool for the members of one class.
 func (s *Station) commitMembers(payloads []payload) error {
-	s.issueMemberIDs(payloads)
-	file, writer, err := s.fillSpool(payloads)
+	entries, data := make([]directory.Entry, len(payloads)), make([][]byte, len(payloads))
+	for index, p := range payloads {
+		entries[index], data[index] = p.source.describeEntry(), p.data
+	}
+	err := s.commitBatch(entries, data, func() {
+		for _, p := range payloads {
+			p.releaseSpace()
+		}
+	})
+	for index, p := range payloads {
+		p.source.ID = entries[index].ID
+	}
+	return err
+}
+
+// commitBatch gives entries consecutive IDs, so that the IDs of a bundle, and their ack, are a few ranges. After a commit it
+// calls releaseSpace with s.mutex.
+func (s *Station) commitBatch(entries []directory.Entry, payloads [][]byte, releaseSpace func()) error {
+	s.issueMemberIDs(entries)
+	name, described, err := directory.WriteBatch(s.spoolDirectory, spoolSuffix, entries, payloads...)
 	if err != nil {
 		return err
 	}
-	described, err := sealSpool(file, writer, payloads)
-	if err != nil {
-		return err
-	}
-	totals, isAdded := s.backlog.AddBatch(file.name, described.Entries)
-	if !isAdded {
-		s.registerSpool(file, payloads)
-		return nil
-	}
+	totals, isAdded := s.backlog.AddBatch(name, entries)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, p := range payloads {
-		p.releaseSpace()
+	if releaseSpace(); !isAdded {
+		s.registerFile(newSpoolFile(name, described))
+		return nil
 	}
 	s.addMemberTotals(totals)
-	s.intake.AddBytes(file.sources[0].AcceptedAt, file.payloadBytes, file.sources[0].Priority)
+	s.intake.AddBytes(entries[0].AcceptedAt, described.PayloadBytes, entries[0].Priority)
 	s.members.added.Notify()
 	return nil
 }
@@ -465,8 +474,7 @@ func (s *Station) scrubMembers(ctx context.Context) error {
 
 // describeMember returns the file of a pending member.
 func describeMember(member *directory.Entry) *File {
-	src := source{Header: member.Header, secret: member.Secret, origin: unique.Make(member.Origin)}
-	return new(src.describeFile())
+	return new(describePending(member.Header, &member.Secret, member.Origin))
 }
 
 func describeMembers(members []directory.Entry) []*File {

@@ -25,8 +25,8 @@ var ErrUnknownFile = errors.New("the file is unknown")
 // encodeOrigin shortens a source path that ends in the delivered path, as most do, to the directory
 // before it. Only a shortened origin ends in a slash.
 func encodeOrigin(request Request) string {
-	if directory, found := strings.CutSuffix(request.SourcePath, "/"+request.Path); found {
-		return directory + "/"
+	if directory, found := strings.CutSuffix(request.SourcePath, request.Path); found && strings.HasSuffix(directory, "/") {
+		return directory
 	}
 	return request.SourcePath
 }

@@ -24,12 +24,8 @@ type osLease struct{ *os.File }
 
 func (l osLease) Stat() (fs.FileInfo, error) { return statFile(l.File) }
 
-// HasWriter reports whether a lease is refused with [ErrHasWriter]. file is open for reading at path.
-func HasWriter(fileSystem FS, path string, file File) bool {
-	if opened, isOS := file.(*osFile); isOS { // It saves a second lookup of path.
-		defer clearLease(opened.File)
-		return errors.Is(setReadLease(opened.File), ErrHasWriter)
-	}
+// hasWriter reports whether a lease is refused with [ErrHasWriter].
+func hasWriter(fileSystem FS, path string) bool {
 	lease, err := fileSystem.AcquireLease(path)
 	if err == nil {
 		lease.Close()

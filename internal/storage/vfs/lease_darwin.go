@@ -7,6 +7,4 @@ import (
 
 func setReadLease(*os.File) error { return errors.New("macOS has no file leases") }
 
-func clearLease(*os.File) {}
-
 func (osLease) IsIntact() bool { return false }

@@ -49,9 +49,6 @@ func setReadLease(file *os.File) error {
 	}
 }
 
-// clearLease ignores the error for a file that has no lease.
-func clearLease(file *os.File) { _, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) }
-
 func (l osLease) IsIntact() bool {
 	leaseType, err := unix.FcntlInt(l.Fd(), unix.F_GETLEASE, 0)
 	return err == nil && leaseType == unix.F_RDLCK

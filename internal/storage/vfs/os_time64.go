@@ -26,3 +26,5 @@ func (osFS) ReadDir(path string) ([]fs.DirEntry, error) { return os.ReadDir(path
 func widenEntries(entries []fs.DirEntry, _ string) []fs.DirEntry { return entries }
 
 func statFile(file *os.File) (fs.FileInfo, error) { return file.Stat() }
+
+func widenModTime(info fs.FileInfo, _ entry, _ int) fs.FileInfo { return info }

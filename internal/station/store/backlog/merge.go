@@ -87,7 +87,7 @@ func (b *Backlog) listMergeable(minBatchCount, mergedCount int) (batches []*batc
 
 // mergeBatches requires b.changeMutex.
 func (b *Backlog) mergeBatches(batches []*batch) error {
-	var merged directory.Directory
+	var merged []directory.Entry
 	var payloads []byte
 	for _, old := range batches {
 		entries, err := b.listEntries(run{old, 0, old.Count})
@@ -102,26 +102,15 @@ func (b *Backlog) mergeBatches(batches []*batch) error {
 		} else if err != nil {
 			return err
 		}
-		for _, entry := range entries {
-			entry.Offset = merged.PayloadBytes
-			merged.Entries, merged.PayloadBytes = append(merged.Entries, entry), merged.PayloadBytes+entry.SizeBytes
-		}
+		merged = append(merged, entries...)
 	}
-	name, writer, err := b.options.Spools.CreateFile(SpoolSuffix)
+	name, _, err := directory.WriteBatch(b.options.Spools, SpoolSuffix, merged, payloads)
 	if err != nil {
 		return err
 	}
-	writer.Append(directory.EncodeLeading(merged))
-	for index := range merged.Entries {
-		merged.Entries[index].Offset += writer.Offset()
-	}
-	writer.Append(payloads)
-	if err := writer.Commit(directory.Append(nil, merged)); err != nil {
-		return err
-	}
-	summary, _ := versions.SummarizeBatch(name, merged.Entries)
+	summary, _ := versions.SummarizeBatch(name, merged)
 	summary.Number = batches[0].Number
-	if err := b.replaceBatches(batches, newBatch(summary), merged.Entries); err != nil {
+	if err := b.replaceBatches(batches, newBatch(summary), merged); err != nil {
 		return errors.Join(err, b.options.Spools.RemoveFile(name))
 	}
 	for _, old := range batches {

@@ -11,6 +11,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
 	"courier/internal/station/spool"
+	"courier/internal/storage/buffer"
 	"courier/internal/storage/statefile"
 	"courier/internal/storage/vfs"
 )
@@ -86,6 +87,31 @@ func Decode(encoded []byte) (Directory, error) {
 
 // EncodeLeading returns the copy of directory that precedes the payloads. Its offsets count from the end of that copy.
 func EncodeLeading(directory Directory) []byte { return leadingFormat.Encode(Append(nil, directory)) }
+
+// WriteBatch durably stores entries, which have no manifest, and their payloads as a new spool file. It sets their offsets.
+func WriteBatch(spools *spool.Directory, suffix string, entries []Entry, payloads ...[]byte) (name string, _ Directory, _ error) {
+	batch := Directory{Entries: entries}
+	for index := range entries {
+		entries[index].Offset = batch.PayloadBytes
+		batch.PayloadBytes += entries[index].SizeBytes
+	}
+	name, writer, err := spools.CreateFile(suffix)
+	if err != nil {
+		return "", batch, err
+	}
+	scratch := buffer.Acquire(len(entries) * TypicalEntryBytes)
+	defer buffer.Release(scratch)
+	if len(entries) > 1 {
+		writer.Append(leadingFormat.Encode(Append(scratch[:0], batch)))
+	}
+	for index := range entries {
+		entries[index].Offset += writer.Offset()
+	}
+	for _, payload := range payloads {
+		writer.Append(payload)
+	}
+	return name, batch, writer.Commit(Append(scratch[:0], batch))
+}
 
 // ReadFile is [Read] for a file that is not open.
 func ReadFile(spools *spool.Directory, name string) (Directory, error) {

@@ -1,8 +1,10 @@
 package ingest
 
 import (
+	"io/fs"
 	"time"
 
+	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
 )
 
@@ -24,31 +26,42 @@ type ShortSource struct {
 	SizeBytes int64
 }
 
-// ReadBurst returns the contents of as many of the first sources as it has had time for. One that needs care is nil.
+// ShortContent is what a source had under the stamp of Info. It is zero for one that needs care.
+type ShortContent struct {
+	Data []byte
+	Info fs.FileInfo
+}
+
+// ReadBurst returns the contents of as many of the first sources as it has had time for. They are valid until release.
 // An abandoned read keeps sources, so the caller must not change them.
-func (o *Opener) ReadBurst(sourceFS vfs.FS, sources []ShortSource) []*ShortFile {
+func (o *Opener) ReadBurst(sourceFS vfs.FS, sources []ShortSource) (_ []ShortContent, release func()) {
 	var totalBytes, maxBytes int64
 	for _, source := range sources {
 		totalBytes, maxBytes = totalBytes+source.SizeBytes, max(maxBytes, source.SizeBytes)
 	}
-	files := make([]*ShortFile, 0, len(sources))
-	read := func(fileSystem vfs.FS) error {
-		memory, start := make([]byte, totalBytes+maxBytes+1), time.Now()
+	contents, memory := make([]ShortContent, 0, len(sources)), buffer.Acquire(int(totalBytes+maxBytes+1))
+	err := o.runBriefly(sourceFS, sources[0].Path, func(fileSystem vfs.FS) {
+		reader, free, start := vfs.NewShortReader(fileSystem), memory, time.Now()
+		defer reader.Close()
 		for index := 0; index < len(sources) && time.Since(start) < maxBurstReadTime; index++ {
 			sizeBytes := sources[index].SizeBytes
-			files = append(files, readShortFile(fileSystem, sources[index].Path, nil, memory[:2*sizeBytes+1]))
-			memory = memory[sizeBytes:]
+			data, info := readShortFile(reader, sources[index].Path, nil, free[:2*sizeBytes+1])
+			contents, free = append(contents, ShortContent{data, info}), free[sizeBytes:]
 		}
-		return nil
-	}
-	var err error
-	if runner, canHang := sourceFS.(BurstRunner); canHang {
-		err = runner.RunBriefly(sources[0].Path, read)
-	} else {
-		err = read(o.getSourceFS(sourceFS))
-	}
+	})
 	if err != nil {
-		return nil
+		return nil, func() {} // The read may still fill memory.
 	}
-	return files
+	return contents, func() { buffer.Release(memory) }
+}
+
+func (o *Opener) runBriefly(sourceFS vfs.FS, path string, operation func(vfs.FS)) error {
+	if runner, canHang := sourceFS.(BurstRunner); canHang {
+		return runner.RunBriefly(path, func(fileSystem vfs.FS) error {
+			operation(fileSystem)
+			return nil
+		})
+	}
+	operation(o.getSourceFS(sourceFS))
+	return nil
 }

@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"io/fs"
-	"os"
-	"syscall"
 
 	"courier/internal/format/manifest"
 	"courier/internal/station/store/snapshot"
@@ -36,14 +33,18 @@ func (o *Opener) readShortInput(ctx context.Context, request Request) (_ *Input,
 		return nil, nil
 	}
 	request.FS = o.getSourceFS(request.FS)
-	var file *ShortFile
+	var file *shortFile
 	read := func(fileSystem vfs.FS) error {
 		info, err := request.Expected, error(nil)
 		if info == nil { // Opening a device can have effects.
 			info, err = fileSystem.Stat(request.SourcePath)
 		}
 		if err == nil && info.Mode().IsRegular() && info.Size() <= MaxShortInputBytes {
-			file = readShortFile(fileSystem, request.SourcePath, request.Expected, make([]byte, 2*info.Size()+1))
+			reader := vfs.NewShortReader(fileSystem)
+			defer reader.Close()
+			if content, after := readShortFile(reader, request.SourcePath, request.Expected, make([]byte, 2*info.Size()+1)); after != nil {
+				file = &shortFile{content: content, Info: after}
+			}
 		}
 		return nil
 	}
@@ -83,43 +84,43 @@ func (in *Input) ReleaseProcessor() {
 }
 
 // readShortFile reads a regular file into the start of memory, which has twice its size and one byte. A caller that passes
-// expected has looked for a writer since. The result is nil after any error, which the ordinary way of reading then reports.
-func readShortFile(fileSystem vfs.FS, path string, expected fs.FileInfo, memory []byte) *ShortFile {
-	file, err := fileSystem.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // A FIFO may have taken the name.
+// expected has looked for a writer since. info is nil after any error, which the ordinary way of reading then reports.
+func readShortFile(reader *vfs.ShortReader, path string, expected fs.FileInfo, memory []byte) (content []byte, info fs.FileInfo) {
+	file, err := reader.OpenFile(path)
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	defer file.Close()
 	before, sizeBytes := expected, len(memory)/2
 	if before == nil {
-		if before, err = file.Stat(); err != nil || !before.Mode().IsRegular() || before.Size() != int64(sizeBytes) || vfs.HasWriter(fileSystem, path, file) {
-			return nil
+		if before, err = file.Stat(); err != nil || !before.Mode().IsRegular() || before.Size() != int64(sizeBytes) || file.HasWriter() {
+			return nil, nil
 		}
 	}
 	// A write through a mapping can leave the stamp as it is, so the content is read twice. Files in /proc, and cached
 	// attributes on network file systems, understate the size, so the second read asks for one more byte.
 	first, second := memory[:sizeBytes:sizeBytes], memory[sizeBytes:]
-	if _, err := file.ReadAt(first, 0); err != nil || snapshot.HasMagic(first) {
-		return nil
+	if readBytes, err := file.ReadStart(first); err != nil || readBytes < sizeBytes || snapshot.HasMagic(first) {
+		return nil, nil
 	}
-	if readBytes, err := file.ReadAt(second, 0); !errors.Is(err, io.EOF) || !bytes.Equal(first, second[:readBytes]) {
-		return nil
+	if readBytes, err := file.ReadStart(second); err != nil || !bytes.Equal(first, second[:readBytes]) {
+		return nil, nil
 	}
 	after, err := file.Stat()
 	if err != nil || vfs.GetStamp(before) != vfs.GetStamp(after) {
-		return nil
+		return nil, nil
 	}
-	return &ShortFile{content: first, Info: after}
+	return first, after
 }
 
-// ShortFile is the content that a source had under the stamp of info.
-type ShortFile struct {
+// shortFile is the content that a source had under the stamp of info.
+type shortFile struct {
 	vfs.File // nil
 	content  []byte
 	Info     fs.FileInfo
 }
 
-func (f *ShortFile) ReadAt(data []byte, offset int64) (int, error) {
+func (f *shortFile) ReadAt(data []byte, offset int64) (int, error) {
 	byteCount := copy(data, f.content[min(offset, int64(len(f.content))):])
 	if byteCount < len(data) {
 		return byteCount, io.EOF
@@ -127,4 +128,4 @@ func (f *ShortFile) ReadAt(data []byte, offset int64) (int, error) {
 	return byteCount, nil
 }
 
-func (f *ShortFile) Stat() (fs.FileInfo, error) { return f.Info, nil }
+func (f *shortFile) Stat() (fs.FileInfo, error) { return f.Info, nil }
