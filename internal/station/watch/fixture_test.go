@@ -33,12 +33,14 @@ type fixture struct {
 	wallOffset time.Duration
 	restoredAt time.Time
 	// lookupCount counts the lookups of versions other than the newest.
-	lookupCount atomic.Int32
-	latestCount atomic.Int32 // of the calls of GetLatest
+	lookupCount    atomic.Int32
+	latestCount    atomic.Int32 // of the calls of GetLatest
+	burstFileCount atomic.Int32
 
 	stationMutex   sync.Mutex
 	attemptCount   int
 	acceptErr      error
+	isFailing      func(path string) bool
 	latest         map[string]*stationstore.File
 	requests       map[string]stationstore.Request
 	incrementPaths []string
@@ -95,6 +97,9 @@ func (f *fixture) Accept(_ context.Context, request stationstore.Request) (stati
 	defer f.stationMutex.Unlock()
 	f.attemptCount++
 	content, err := vfs.ReadFile(request.FS, request.SourcePath)
+	if f.isFailing != nil && f.isFailing(request.Path) {
+		err = os.ErrPermission
+	}
 	if err := errors.Join(err, f.acceptErr); err != nil {
 		return stationstore.Result{}, err
 	}
@@ -104,6 +109,30 @@ func (f *fixture) Accept(_ context.Context, request stationstore.Request) (stati
 	f.latest[request.Path], f.requests[request.Path] = &file, request
 	f.acceptedSizes = append(f.acceptedSizes, len(content))
 	return stationstore.Result{File: file, IsDatabase: snapshot.HasMagic(content)}, nil
+}
+
+func (f *fixture) SelectNewPaths(paths []string) (isNew []bool, _ error) {
+	f.stationMutex.Lock()
+	defer f.stationMutex.Unlock()
+	for _, path := range paths {
+		isNew = append(isNew, f.latest[path] == nil)
+	}
+	return isNew, nil
+}
+
+func (f *fixture) AcceptBurst(ctx context.Context, request stationstore.Request, files []stationstore.BurstFile) (isSlow bool) {
+	for index, file := range files {
+		isNew, _ := f.SelectNewPaths([]string{file.Path})
+		request.SourcePath, request.Path = file.SourcePath, file.Path
+		if request.Expected, _ = os.Stat(file.SourcePath); !isNew[0] || request.Expected == nil || !file.IsExpected(vfs.GetStamp(request.Expected)) {
+			continue
+		}
+		if result, err := f.Accept(ctx, request); err == nil {
+			files[index].Accepted = &result.File
+			f.burstFileCount.Add(1)
+		}
+	}
+	return false
 }
 
 func (f *fixture) writeFile(relativePath, content string) string {

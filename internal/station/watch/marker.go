@@ -59,10 +59,9 @@ func (t *task) collectMembers(ctx context.Context, directory string, members map
 	entries, err := t.source.ReadDir(t.getSourcePath(directory))
 	for _, entry := range entries {
 		relativePath := path.Join(directory, entry.Name())
-		isIgnored := !t.isMarker(relativePath) && slices.ContainsFunc(t.ignoreRules, func(r rule) bool { return r.MatchesExactly(relativePath) })
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			break
-		} else if isIgnored || relativePath == t.file.relativePath || isAsideName(entry.Name()) {
+		} else if t.getIgnoreReason(relativePath) != "" || relativePath == t.file.relativePath || isAsideName(entry.Name()) {
 			continue
 		}
 		switch tracked := t.waitForTask(ctx, relativePath, deadline); {

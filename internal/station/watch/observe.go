@@ -49,7 +49,11 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 		return nil
 	}
 	var isSuperseded bool // The station restores the lost copy of such a version by itself.
-	o.latest, isSuperseded, err = s.getVersion(relativePath, o.fingerprint)
+	// No worker can have accepted such a file since the question about its batch.
+	isUntouched := verified.digest == 0 && tracked.pattern == patternUnknown && (tracked.fingerprint == 0 || tracked.fingerprint == o.fingerprint)
+	if !isUntouched || !s.isNewPath(parent.batch, path.Base(relativePath)) {
+		o.latest, isSuperseded, err = s.getVersion(relativePath, o.fingerprint)
+	}
 	o.isAccepted = o.latest != nil && (o.latest.State != fleet.FileSourceLost || isSuperseded) && shortenDigest(o.latest.SHA256) == verified.digest
 	if s.followsGap && o.latest == nil && tracked.createdAt == 0 {
 		o.createdAt = s.getBirthTime(relativePath, info)
@@ -232,7 +236,7 @@ func (s *scan) updateAttributes(tracked *trackedFile, o *observation) {
 	// The change time keeps the new files of a camera without a clock from counting as old.
 	predatesStore := !s.removesFiles() && o.stamp.ModTime.Before(s.restoredAt) && o.stamp.ChangeTime.Before(s.restoredAt.Add(archiveCopyTime)) &&
 		(o.latest == nil || o.latest.IsSettled() && o.latest.AcceptedAt.UTC().Before(s.restoredAt))
-	tracked.priority, _ = applyRules(s.rules, tracked.relativePath)
+	tracked.priority, tracked.lossTolerance = applyRules(s.rules, tracked.relativePath)
 	switch {
 	case predatesStore:
 		tracked.novelty, tracked.priority = noveltyPredatesStore, manifest.PriorityBulk

@@ -25,18 +25,20 @@ import (
 //     and waits for the workers instead of queueing more.
 //   - Beyond maxWaitingCount refused files of a priority, a further one is deferred too, although it has settled.
 //
-// A file that has failed stays tracked in any case.
+// failures.go limits the files that are skipped or have failed.
 
 // limits are constant outside tests.
 type limits struct {
 	maxVerifiedCount, maxWaitingCount int
 	// maxDueCount is the number of due files at which a scan waits for the workers.
 	maxDueCount int
+	// minBurstCount is the number of files below which concurrent tasks are as fast as a burst.
+	minBurstCount int
 	// minWorkTime is the least time for which one scan does that. It is also twice the time that it has spent on scanning.
 	minWorkTime time.Duration
 }
 
-var defaultLimits = limits{maxVerifiedCount: 1 << 16, maxWaitingCount: 1 << 15, maxDueCount: 1 << 13, minWorkTime: 10 * time.Second}
+var defaultLimits = limits{maxVerifiedCount: 1 << 16, maxWaitingCount: 1 << 15, maxDueCount: 1 << 13, minBurstCount: 32, minWorkTime: 10 * time.Second}
 
 const (
 	queuePollInterval = 2 * time.Millisecond
@@ -64,10 +66,12 @@ func getLastChange(stamp vfs.Stamp) time.Time {
 // deferredTotal sums the deferred files of one scan.
 type deferredTotal struct {
 	fileCount int
-	// unofferedCount of them wait behind refusals.
-	unofferedCount int
-	sizeBytes      int64
-	oldestModTime  time.Time
+	// unofferedCount of them have settled. failedCount of those have failed, and the others wait behind refusals.
+	unofferedCount, failedCount int
+	// ignoredCount and unreachableCount are the paths that skipLeaf has not tracked. They are not part of fileCount.
+	ignoredCount, unreachableCount int
+	sizeBytes                      int64
+	oldestModTime                  time.Time
 	// hasDueFiles reports files that the scan had no time for.
 	hasDueFiles bool
 }
@@ -85,6 +89,8 @@ type overflowState struct {
 	walkTime, lastWorkTime time.Duration
 	// comparisonScanCount is the number of scans that compare each indexed file on a memory-backed file system once.
 	comparisonScanCount uint64
+	// retryScanCount is the number of scans that try each failed file of the index once.
+	retryScanCount uint64
 }
 
 // overflowScan is the part of a scan that this file maintains.
@@ -94,6 +100,11 @@ type overflowScan struct {
 	waitingCount int
 	// refusedCounts has the tracked files that are refused, by priority.
 	refusedCounts [manifest.PriorityBulk + 1]int
+	// failedCount has the tracked files for which hasFailed is true, and skippedCounts those that a scan has skipped.
+	failedCount   int
+	skippedCounts map[fleet.FileState]int
+	// running has the files whose tasks had not ended at the last call of runDueFiles.
+	running       map[*trackedFile]bool
 	nextUnoffered map[directoryKey]*unofferedFiles
 	// members and settled are the results of [Station.ListQuietIDs].
 	members, settled   custody.IDSet
@@ -106,10 +117,11 @@ type overflowScan struct {
 
 // A listing is one directory during a scan.
 type listing struct {
-	key      directoryKey
-	volumeID uint64
-	entries  []indexEntry // from the index
-	isSeen   []bool
+	key          directoryKey
+	relativePath string
+	volumeID     uint64
+	entries      []indexEntry // from the index
+	isSeen       []bool
 	// candidates may enter the index once their tasks have ended, and added have.
 	candidates []candidate
 	added      []indexEntry
@@ -123,14 +135,20 @@ type listing struct {
 type candidate struct {
 	relativePath string
 	fingerprint  fingerprint
+	stamp        vfs.Stamp
+	// tracked, unless it is nil, has the result of the file's task even after the watcher has forgotten it.
+	tracked *trackedFile
 }
 
 func (s *scan) startOverflow() {
 	s.mutex.Lock()
 	s.isSpilling = len(s.verified) > s.overflow.maxVerifiedCount
+	s.skippedCounts = map[fleet.FileState]int{}
 	for _, tracked := range s.files {
 		if tracked.isWaiting() && tracked.state != fleet.FileRefused && tracked.state != fleet.FileFailed {
 			s.waitingCount++
+		} else if tracked.fingerprint == 0 {
+			s.skippedCounts[tracked.state]++
 		}
 	}
 	s.countRefusals()
@@ -138,13 +156,14 @@ func (s *scan) startOverflow() {
 	s.nextUnoffered = map[directoryKey]*unofferedFiles{}
 	s.nextWatermarks = map[directoryKey]watermark{}
 	s.overflow.comparisonScanCount = max(s.overflow.comparisonScanCount, minComparisonScanCount)
+	s.overflow.retryScanCount = max(uint64(1)<<bits.Len(uint(s.overflow.deferred.failedCount/s.overflow.maxDueCount)), minComparisonScanCount)
 	if len(s.index.directories) > 0 {
 		s.members, s.settled = s.options.Station.ListQuietIDs()
 	}
 }
 
 func (s *scan) openListing(d directory) *listing {
-	l := &listing{key: computeDirectoryKey(d.relativePath), volumeID: d.volumeID}
+	l := &listing{key: computeDirectoryKey(d.relativePath), relativePath: d.relativePath, volumeID: d.volumeID}
 	l.entries, l.watermark = s.readEntries(l.key), s.overflow.watermarks[l.key]
 	l.isSeen = make([]bool, len(l.entries))
 	if !l.watermark.newest.IsZero() && s.getTime()-l.watermark.seenAt >= s.options.GetSettleTime() {
@@ -164,9 +183,8 @@ func (s *scan) endListing(l *listing) {
 		}
 		s.nextWatermarks[l.key] = l.watermark
 	}
-	if len(l.candidates) == 0 || len(s.due) == 0 {
+	if (len(l.candidates) == 0 || len(s.due) == 0) && s.saveListing(l, true) {
 		s.open = slices.DeleteFunc(s.open, func(other *listing) bool { return other == l })
-		s.saveListing(l)
 	}
 }
 
@@ -190,6 +208,16 @@ func (s *scan) scanRegularFile(relativePath string, info fs.FileInfo, parent dir
 	l, stamp := parent.listing, vfs.GetStamp(info)
 	key := computeFingerprint(relativePath, stamp, parent.isFAT)
 	position, isIndexed := slices.BinarySearchFunc(l.entries, indexEntry{fingerprint: key}, compareEntries)
+	isRetry := isIndexed && l.entries[position].isFailure()
+	if isRetry {
+		s.overflow.unoffered[l.key].markSeen(stamp)
+		if !s.isRetryDue(key) || s.isBehindRefusals(relativePath) || !s.hasWorkTime() {
+			l.isSeen[position] = true
+			s.countFailure(l, stamp)
+			return nil
+		}
+		isIndexed, l.mustWrite = false, true
+	}
 	if isIndexed && parent.isMemoryBacked && s.hasMappedWrite(relativePath, l.entries[position], info.Size()) {
 		l.mustWrite = true // The next scan finds a new file.
 		return nil
@@ -199,6 +227,10 @@ func (s *scan) scanRegularFile(relativePath string, info fs.FileInfo, parent dir
 		}
 	}
 	s.mutex.Lock()
+	if s.indexFailure(l, relativePath, key, stamp) {
+		s.mutex.Unlock()
+		return nil
+	}
 	_, isVerified := s.verified[key]
 	isNew := !isIndexed && !isVerified && s.files[relativePath] == nil
 	if isIndexed && !isVerified {
@@ -207,14 +239,14 @@ func (s *scan) scanRegularFile(relativePath string, info fs.FileInfo, parent dir
 	s.mutex.Unlock()
 
 	isOverflow := isIndexed
-	hasSettled := !l.watermark.settled.IsZero() && !getLastChange(stamp).After(l.watermark.settled)
-	if isNew {
+	hasSettled := isRetry || !l.watermark.settled.IsZero() && !getLastChange(stamp).After(l.watermark.settled)
+	if isNew && !isRetry {
 		s.overflow.unoffered[l.key].markSeen(stamp)
 	}
 	isBlocked := isNew && s.isBehindRefusals(relativePath)
 	if isNew && (hasSettled || isBlocked || !s.hasRoomFor(relativePath)) { // A settled file that took free room would wait once more.
 		if hasSettled && isBlocked {
-			s.addUnoffered(l.key, parent.relativePath, stamp)
+			s.addUnoffered(l, stamp)
 		}
 		if !hasSettled || isBlocked || !s.hasWorkTime() {
 			s.deferFile(l, stamp)
@@ -230,7 +262,9 @@ func (s *scan) scanRegularFile(relativePath string, info fs.FileInfo, parent dir
 	if isIndexed && !s.returnToIndex(relativePath, l.entries[position]) {
 		l.isSeen[position], l.mustWrite = false, true
 	} else if !isIndexed && s.isSpilling && !parent.isFAT {
-		l.candidates = append(l.candidates, candidate{relativePath, key})
+		s.mutex.Lock()
+		l.candidates = append(l.candidates, candidate{relativePath, key, stamp, s.files[relativePath]})
+		s.mutex.Unlock()
 	}
 	if isOverflow && len(s.due) >= s.overflow.maxDueCount {
 		s.runDueFiles()
@@ -270,12 +304,16 @@ func (s *scan) deferFile(l *listing, stamp vfs.Stamp) {
 	if changedAt := getLastChange(stamp); l.newestDeferred.IsZero() || changedAt.After(l.newestDeferred) {
 		l.newestDeferred = changedAt
 	}
-	if s.total.fileCount == 0 || stamp.ModTime.Before(s.total.oldestModTime) {
-		s.total.oldestModTime = stamp.ModTime
-	}
-	s.total.fileCount++
-	s.total.sizeBytes += stamp.SizeBytes
+	s.total.addFile(stamp)
 	s.changeCount++
+}
+
+func (t *deferredTotal) addFile(stamp vfs.Stamp) {
+	if t.fileCount == 0 || stamp.ModTime.Before(t.oldestModTime) {
+		t.oldestModTime = stamp.ModTime
+	}
+	t.fileCount++
+	t.sizeBytes += stamp.SizeBytes
 }
 
 // trackSettledFile starts the timers of a file that has not changed within the settle time.
@@ -319,7 +357,7 @@ func (s *scan) forgetVerification(key fingerprint) {
 func (s *scan) runDueFiles() {
 	start, due := time.Now(), s.due
 	s.mutex.Lock()
-	s.startTasks(s.ctx, due)
+	s.startTasks(s.ctx, append(due, s.listReturnedFiles()...))
 	s.due = nil
 	for s.ctx.Err() == nil && len(s.urgentQueue.files)+len(s.queue.files)+len(s.archiveQueue.files) > 0 && s.hasWorkTime() {
 		s.mutex.Unlock()
@@ -327,9 +365,12 @@ func (s *scan) runDueFiles() {
 		s.workTime, start = s.workTime+time.Since(start), time.Now()
 		s.mutex.Lock()
 	}
+	due, s.running = slices.AppendSeq(due, maps.Keys(s.running)), map[*trackedFile]bool{}
 	for _, tracked := range due {
 		switch {
-		case tracked.isBusy || s.files[tracked.relativePath] != tracked:
+		case s.files[tracked.relativePath] != tracked:
+		case tracked.isBusy:
+			s.running[tracked] = true
 		case tracked.action != actionNone: // The end of the scan queues it again.
 			s.due = append(s.due, tracked)
 		case tracked.state == "" && !tracked.needsTracking() && !tracked.isMemoryBacked: // With remove_when it would stay until the next scan.
@@ -338,35 +379,64 @@ func (s *scan) runDueFiles() {
 	}
 	s.countRefusals()
 	s.mutex.Unlock()
-	s.saveListings()
+	s.saveListings(true)
 	s.syncState()
 	s.workTime += time.Since(start)
 }
 
-func (s *scan) saveListings() {
-	s.open = slices.DeleteFunc(s.open, func(l *listing) bool {
-		s.saveListing(l)
-		return l.isEnded
-	})
+// listReturnedFiles returns the files that a burst has left since the last call of runDueFiles. It requires w.mutex.
+func (s *scan) listReturnedFiles() (files []*trackedFile) {
+	for tracked := range s.running {
+		if !tracked.isBusy && tracked.action != actionNone {
+			files = append(files, tracked)
+		}
+	}
+	return files
 }
 
-// saveListing moves the verifications of the candidates to l, and writes l if it has ended and changed enough.
-func (s *scan) saveListing(l *listing) {
-	for _, c := range l.candidates {
-		latest, err := s.options.Station.GetLatest(s.getDeliveredPath(c.relativePath))
-		if err != nil || latest == nil || latest.IsUnfinished || latest.State == fleet.FileSourceLost {
-			continue
-		}
-		s.mutex.Lock()
-		if entry := (indexEntry{c.fingerprint, shortenDigest(latest.SHA256), latest.ID}); s.isIndexable(c.relativePath, entry) {
-			l.added = append(l.added, entry)
-			s.forgetVerification(c.fingerprint)
-		}
+func (s *scan) saveListings(mayWait bool) {
+	s.open = slices.DeleteFunc(s.open, func(l *listing) bool { return s.saveListing(l, mayWait) })
+}
+
+// saveListing moves the verifications and failures of the candidates to l. If mayWait is true, those with a task stay
+// candidates. Once l has ended and has none, saveListing writes it if it has changed enough.
+func (s *scan) saveListing(l *listing, mayWait bool) (isSaved bool) {
+	l.candidates = slices.DeleteFunc(l.candidates, func(c candidate) bool { return !s.indexCandidate(l, c) || !mayWait })
+	if !l.isEnded || len(l.candidates) > 0 {
+		return false
+	}
+	s.writeListing(l)
+	return true
+}
+
+// indexCandidate moves c to l if it can, and reports whether it must wait for a task.
+func (s *scan) indexCandidate(l *listing, c candidate) (hasTask bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if tracked := s.files[c.relativePath]; tracked != nil {
+		return !s.indexFailure(l, c.relativePath, c.fingerprint, c.stamp) && (tracked.isBusy || tracked.action != actionNone || s.running[tracked])
+	}
+	entry := indexEntry{fingerprint: c.fingerprint, digest: s.verified[c.fingerprint].digest}
+	if c.tracked != nil && c.tracked.fingerprint == c.fingerprint {
+		entry.version = c.tracked.newVersion
+	}
+	if entry.version == (manifest.FileID{}) {
 		s.mutex.Unlock()
+		latest, err := s.options.Station.GetLatest(s.getDeliveredPath(c.relativePath))
+		s.mutex.Lock()
+		if err != nil || latest == nil || latest.IsUnfinished || latest.State == fleet.FileSourceLost {
+			return false
+		}
+		entry.digest, entry.version = shortenDigest(latest.SHA256), latest.ID
 	}
-	if l.candidates = nil; !l.isEnded {
-		return
+	if s.isIndexable(c.relativePath, entry) {
+		l.added = append(l.added, entry)
+		s.forgetVerification(c.fingerprint)
 	}
+	return false
+}
+
+func (s *scan) writeListing(l *listing) {
 	entries := l.added
 	for position, entry := range l.entries {
 		if l.isSeen[position] || !l.isComplete && !l.mustWrite {
@@ -381,14 +451,16 @@ func (s *scan) saveListing(l *listing) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		for _, entry := range l.added {
-			s.saveVerification(entry.fingerprint, verification{digest: entry.digest})
+			if !entry.isFailure() {
+				s.saveVerification(entry.fingerprint, verification{digest: entry.digest})
+			}
 		}
 	}
 }
 
 // finishOverflow ends a scan that took duration. The caller must not hold w.mutex.
 func (s *scan) finishOverflow(duration time.Duration) {
-	s.saveListings()
+	s.saveListings(false)
 	s.forgetUnseenDirectories()
 	s.reportUnoffered()
 	s.overflow.watermarks, s.overflow.walkTime, s.overflow.lastWorkTime = s.nextWatermarks, duration-s.workTime, s.workTime

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 
 const largeTreeFileCount = 200
 
-var testLimits = limits{maxVerifiedCount: 20, maxWaitingCount: 10, maxDueCount: 8, minWorkTime: time.Minute}
+var testLimits = limits{maxVerifiedCount: 20, maxWaitingCount: 10, maxDueCount: 8, minBurstCount: 3, minWorkTime: time.Minute}
 
 func getTreePath(index int) string { return fmt.Sprintf("day-%d/%03d", index/50, index) }
 
@@ -188,4 +189,60 @@ func TestSettledDeferredFilesDoNotWaitAgainForFreeRoom(t *testing.T) {
 	f.overflow.maxWaitingCount = largeTreeFileCount // as after the tracked files have been accepted
 	f.advanceMinutes(0)
 	f.requireAcceptedCount(largeTreeFileCount)
+}
+
+func TestBurstsTakeOnlyTheFilesThatHaveSettled(t *testing.T) {
+	f := newFixture(t, "settle_time = '1m'")
+	for index := range largeTreeFileCount {
+		f.writeFile(getTreePath(index), "1")
+	}
+	f.advanceMinutes(0)
+	var changeOnce sync.Once
+	f.isFailing = func(string) bool { // between the scan and the read of the last file
+		changeOnce.Do(func() { f.writeFile(getTreePath(largeTreeFileCount-1), "2") })
+		return false
+	}
+	f.uptime += time.Minute
+	f.advanceMinutes(0)
+	f.requireStates(map[string]fleet.FileState{getTreePath(largeTreeFileCount - 1): fleet.FileChanging})
+	if burstFileCount, lookupCount := f.burstFileCount.Load(), f.latestCount.Load(); burstFileCount != largeTreeFileCount-1 || lookupCount > 0 {
+		t.Errorf("bursts accepted %d files after %d lookups, expected %d after none", burstFileCount, lookupCount, largeTreeFileCount-1)
+	}
+	f.advanceMinutes(2)
+	f.requireAcceptedCount(largeTreeFileCount)
+}
+
+func TestIgnoredFilesOfALargeTreeAreCounted(t *testing.T) {
+	f := newLargeFixture(t, "ignore = ['0*', '1[0-8]?']")
+	f.advanceMinutes(3)
+	f.requireAcceptedCount(10)
+	f.requireBoundedMemory()
+	if count := f.GetSummary().FileCounts[fleet.FileIgnored]; count != largeTreeFileCount-10 {
+		t.Errorf("%d files are ignored, expected %d", count, largeTreeFileCount-10)
+	}
+}
+
+func TestFailedFilesOfALargeTreeAreCountedAndBlockNoOther(t *testing.T) {
+	const failedCount = 180
+	f := newLargeFixture(t, "")
+	f.isFailing = func(path string) bool { return path < getTreePath(failedCount) }
+	f.advanceMinutes(4)
+	f.requireAcceptedCount(largeTreeFileCount - failedCount)
+	requireNoError(t, os.Remove(filepath.Join(f.options.Directory, getTreePath(120))))
+	for range 2 * minComparisonScanCount {
+		f.advanceMinutes(1)
+		if summary := f.GetSummary(); summary.UnacceptedCount != failedCount-1 || summary.MissedCount != 1 || len(f.files) > 4*testLimits.maxWaitingCount {
+			t.Fatalf("summary = %+v with %d tracked files, expected one missed file, %d unaccepted ones and few tracked", summary, len(f.files), failedCount-1)
+		}
+	}
+	if counts := f.GetSummary().FileCounts; counts[fleet.FileFailed] != failedCount-1 || !f.GetScannedUntil().Before(time.Unix(0, 0).Add(time.Hour)) {
+		t.Errorf("counts = %v until %s, expected %d failed files and a time before them", counts, f.GetScannedUntil(), failedCount-1)
+	}
+
+	f.isFailing = func(path string) bool { return path < getTreePath(100) } // The others get their turns.
+	f.advanceMinutes(4 * minComparisonScanCount)
+	f.requireAcceptedCount(largeTreeFileCount - 100 - 1)
+	f.isFailing = nil
+	f.advanceMinutes(3)
+	f.requireAcceptedCount(largeTreeFileCount - 1)
 }

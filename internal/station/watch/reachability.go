@@ -62,9 +62,9 @@ func (s *scan) scanLink(relativePath string) error {
 		target = filepath.Join(filepath.Dir(sourcePath), target)
 	}
 	if relativeTarget, err := filepath.Rel(s.options.Directory, target); err == nil && filepath.IsLocal(relativeTarget) {
-		s.markSkipped(relativePath, fleet.FileIgnored, "symbolic link within the watched directory")
+		s.skipLeaf(relativePath, fleet.FileIgnored, "symbolic link within the watched directory")
 	} else {
-		s.markSkipped(relativePath, fleet.FileFailed,
+		s.skipLeaf(relativePath, fleet.FileFailed,
 			fmt.Sprintf("symbolic link to %q, which is not sent: watch the target, mount it here, or ignore the link", target))
 	}
 	return nil

@@ -123,7 +123,7 @@ func (w *Watcher) getScanError() error {
 // Summary describes a watched directory.
 type Summary struct {
 	Directory, Prefix string
-	// FileCounts counts the results of [Watcher.ListFiles], and the deferred files as changing or refused.
+	// FileCounts counts the results of [Watcher.ListFiles], and the files beyond its limits.
 	FileCounts map[fleet.FileState]int
 	// UnacceptedCount files have UnacceptedBytes that exist only in the directory.
 	UnacceptedCount int
@@ -156,11 +156,13 @@ func (w *Watcher) GetSummary() Summary {
 	counted, deferred := w.countFiles(), w.overflow.deferred
 	summary.FileCounts, summary.OldestRefused = maps.Clone(counted.byState), counted.oldestRefused
 	summary.UnacceptedCount, summary.UnacceptedBytes = counted.unacceptedCount+deferred.fileCount, counted.unacceptedBytes+deferred.sizeBytes
-	if deferred.unofferedCount > 0 {
-		summary.FileCounts[fleet.FileRefused] += deferred.unofferedCount
-	}
-	if deferred.fileCount > deferred.unofferedCount {
-		summary.FileCounts[fleet.FileChanging] += deferred.fileCount - deferred.unofferedCount
+	for state, count := range map[fleet.FileState]int{
+		fleet.FileChanging: deferred.fileCount - deferred.unofferedCount, fleet.FileRefused: deferred.unofferedCount - deferred.failedCount,
+		fleet.FileFailed: deferred.failedCount + deferred.unreachableCount, fleet.FileIgnored: deferred.ignoredCount,
+	} {
+		if count > 0 {
+			summary.FileCounts[state] += count
+		}
 	}
 	return summary
 }

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -14,13 +15,15 @@ type rule struct {
 	config.WatchRule
 	config.WatchPattern
 	priority manifest.Priority
+	// ignoreReason is shared by the files that an ignore pattern matches.
+	ignoreReason string
 }
 
 func parseRules(watch *config.Watch, settings []config.WatchRule) ([]rule, error) {
 	rules := make([]rule, len(settings))
 	for i, setting := range settings {
 		var patternErr, priorityErr error
-		rules[i].WatchRule = setting
+		rules[i].WatchRule, rules[i].ignoreReason = setting, fmt.Sprintf("matches the ignore pattern %q", setting.Pattern)
 		rules[i].WatchPattern, patternErr = watch.ParsePattern(setting.Pattern)
 		if setting.Priority != "" {
 			rules[i].priority, priorityErr = manifest.ParsePriority(setting.Priority)

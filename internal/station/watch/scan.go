@@ -58,6 +58,7 @@ func (w *Watcher) scanTree(ctx context.Context) {
 	s := scan{Watcher: w, ctx: ctx, restoredAt: w.options.GetRestoredAt(), seenVolumes: map[uint64]bool{}}
 	w.mutex.Lock()
 	w.scanNumber++
+	w.warningCount = 0
 	w.scanStartedAt, w.scanWallTime = time.Now(), w.options.Clock.Now().Round(0)
 	s.followsGap = w.wasIncomplete || w.scanWallTime.Sub(w.scannedUntil) > maxScanTime
 	w.activity.isScanning = w.activity.queuedCount > 0
@@ -93,7 +94,7 @@ func (w *Watcher) scanTree(ctx context.Context) {
 	s.finishGrowthMeter()
 	s.countMissedFiles(missed)
 	s.forgetUnseenFiles()
-	w.startTasks(ctx, s.due)
+	w.startTasks(ctx, append(s.due, s.listReturnedFiles()...))
 }
 
 func (s *scan) scanRoot() error {
@@ -121,6 +122,7 @@ type directory struct {
 	// sidecarOwners is the result of listSidecarOwners.
 	sidecarOwners map[string]bool
 	listing       *listing
+	batch         *pathBatch
 	// usesIndex reports that the file at hand is in the index, or moves there once it is accepted.
 	usesIndex bool
 }
@@ -177,24 +179,39 @@ func (s *scan) scanBatch(d directory, entries []fs.DirEntry) error {
 	if err != nil {
 		return err
 	}
+	d.batch = &pathBatch{directoryPath: d.relativePath, names: make([]string, len(entries))}
 	for index, entry := range entries {
-		relativePath := path.Join(d.relativePath, entry.Name())
-		if err := s.scanEntry(d, relativePath, infos[index]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		d.batch.names[index] = entry.Name()
+	}
+	for index, entry := range entries {
+		relativePath, skipPath := path.Join(d.relativePath, entry.Name()), s.skipLeaf
+		if entry.IsDir() {
+			skipPath = s.markSkipped
+		}
+		if reason := s.getIgnoreReason(relativePath); reason != "" {
+			skipPath(relativePath, fleet.FileIgnored, reason)
+		} else if err := s.scanEntry(d, relativePath, infos[index]); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.isIncomplete = true
-			s.markSkipped(relativePath, fleet.FileFailed, err.Error())
+			skipPath(relativePath, fleet.FileFailed, err.Error())
 		}
 	}
 	return nil
+}
+
+// getIgnoreReason returns "" unless an ignore pattern applies.
+func (w *Watcher) getIgnoreReason(relativePath string) string {
+	for index := range w.ignoreRules {
+		if r := &w.ignoreRules[index]; r.MatchesExactly(relativePath) && !w.isMarker(relativePath) && !isAsideName(path.Base(relativePath)) {
+			return r.ignoreReason
+		}
+	}
+	return ""
 }
 
 // scanEntry looks up info if it is nil.
 func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo) (err error) {
 	if isAsideName(path.Base(relativePath)) {
 		return s.recoverAside(relativePath)
-	}
-	if index := slices.IndexFunc(s.ignoreRules, func(r rule) bool { return r.MatchesExactly(relativePath) }); index >= 0 && !s.isMarker(relativePath) {
-		s.markSkipped(relativePath, fleet.FileIgnored, fmt.Sprintf("matches the ignore pattern %q", s.ignoreRules[index].Pattern))
-		return nil
 	}
 	if info == nil {
 		info, err = s.source.Lstat(s.getSourcePath(relativePath))
@@ -212,11 +229,14 @@ func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo
 	case info.Mode()&fs.ModeSymlink != 0:
 		return s.scanLink(relativePath)
 	case !info.IsDir():
-		s.markSkipped(relativePath, fleet.FileIgnored, "not a regular file")
+		s.skipLeaf(relativePath, fleet.FileIgnored, "not a regular file")
 	case s.options.ExcludedDirectories.Contains(info):
 		s.markSkipped(relativePath, fleet.FileIgnored, "the node's own directory")
 	default:
-		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT, parent.isMemoryBacked, parent.volumeID, nil, nil, false})
+		return s.scanDirectory(directory{
+			relativePath: relativePath, info: info, isMountPoint: !vfs.IsSameDevice(info, parent.info),
+			isFAT: parent.isFAT, isMemoryBacked: parent.isMemoryBacked, volumeID: parent.volumeID,
+		})
 	}
 	return nil
 }

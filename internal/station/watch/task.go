@@ -25,7 +25,7 @@ const (
 	maxCopyPause = time.Hour
 	// maxTornCount is the number of spoiled copies from which a file is reported as failed.
 	maxTornCount = 3
-	// maxReasonCount limits the refused files that keep the text of their own error.
+	// maxReasonCount limits the refused files that keep the text of their own error, and the failures that are logged for each scan.
 	maxReasonCount = 1000
 )
 
@@ -34,12 +34,24 @@ var errVanished = errors.New("the file has been removed since the scan")
 type workQueue struct {
 	files                       []queuedFile
 	workerCount, maxWorkerCount int
+	burstWorkerCount            int
+	// isSlow ends the bursts until the files are replaced.
+	isSlow bool
 }
 
 type queuedFile struct {
 	*trackedFile
 	// isCounted reports that the entry is part of [activityState.queuedCount].
 	isCounted bool
+	// needsTask reports that a burst has left the file.
+	needsTask bool
+}
+
+func (f queuedFile) countAwaited() int {
+	if f.isCounted {
+		return 1
+	}
+	return 0
 }
 
 // startTasks replaces the queued files. When space is short, it goes to the higher priority and then
@@ -48,18 +60,54 @@ func (w *Watcher) startTasks(ctx context.Context, due []*trackedFile) {
 	slices.SortFunc(due, func(a, b *trackedFile) int { // PriorityNormal is less than PriorityBulk.
 		return cmp.Or(w.rankMarker(a)-w.rankMarker(b), cmp.Compare(a.priority, b.priority), a.modTime.Compare(b.modTime))
 	})
-	w.urgentQueue.files, w.queue.files, w.archiveQueue.files = nil, nil, nil
+	queues := []*workQueue{&w.urgentQueue, &w.queue, &w.archiveQueue}
+	for _, queue := range queues {
+		queue.files, queue.isSlow = nil, false
+	}
 	w.reasonCount, w.activity.queuedCount = 0, 0
 	for _, tracked := range due {
-		queue := w.chooseQueue(tracked)
-		queue.files = append(queue.files, queuedFile{tracked, tracked.isAwaited})
-		if tracked.isAwaited {
-			w.activity.queuedCount++
-		}
-		if queue.workerCount < queue.maxWorkerCount {
-			queue.workerCount++
-			w.workers.Go(func() { w.drainQueue(ctx, queue) })
-		}
+		queue, file := w.chooseQueue(tracked), queuedFile{trackedFile: tracked, isCounted: tracked.isAwaited}
+		queue.files = append(queue.files, file)
+		w.activity.queuedCount += file.countAwaited()
+	}
+	for _, queue := range queues {
+		w.startWorkers(ctx, queue)
+	}
+}
+
+// startWorkers starts a worker for each file or burst near the head of queue. It requires w.mutex.
+func (w *Watcher) startWorkers(ctx context.Context, queue *workQueue) {
+	count := min(len(queue.files), queue.maxWorkerCount-queue.workerCount)
+	if w.startsWithBurst(queue) {
+		count = min(count, maxBurstWorkerCount-queue.burstWorkerCount)
+	}
+	for range count {
+		queue.workerCount++
+		w.workers.Go(func() { w.drainQueue(ctx, queue) })
+	}
+}
+
+func (w *Watcher) startsWithBurst(queue *workQueue) bool {
+	return w.countBurstFiles(queue, w.overflow.minBurstCount) == w.overflow.minBurstCount
+}
+
+// takeFiles removes count files from the head of queue. It requires w.mutex.
+func (w *Watcher) takeFiles(queue *workQueue, count int) []queuedFile {
+	files := slices.Clone(queue.files[:count])
+	clear(queue.files[:count])
+	queue.files = queue.files[count:]
+	for _, file := range files {
+		w.activity.queuedCount -= file.countAwaited()
+	}
+	return files
+}
+
+// setBusy requires w.mutex.
+func (w *Watcher) setBusy(file queuedFile, isBusy bool) {
+	if file.isBusy = isBusy; isBusy {
+		w.activity.runningCount += file.countAwaited()
+	} else {
+		w.activity.runningCount -= file.countAwaited()
 	}
 }
 
@@ -79,24 +127,26 @@ func (w *Watcher) drainQueue(ctx context.Context, queue *workQueue) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for len(queue.files) > 0 && ctx.Err() == nil {
-		tracked, awaitedCount := queue.files[0].trackedFile, 0
-		if queue.files[0].isCounted {
-			awaitedCount = 1
+		if w.startsWithBurst(queue) {
+			if queue.burstWorkerCount == maxBurstWorkerCount { // Each of them starts workers when it ends.
+				break
+			}
+			w.runBurst(ctx, queue)
+			continue
 		}
-		queue.files[0] = queuedFile{}
-		queue.files = queue.files[1:]
-		w.activity.queuedCount -= awaitedCount
+		file := w.takeFiles(queue, 1)[0]
+		tracked := file.trackedFile
 		if tracked.isBusy || tracked.action == actionNone {
 			continue
 		}
-		tracked.isBusy = true
-		w.activity.runningCount += awaitedCount
+		w.setBusy(file, true)
+		w.startWorkers(ctx, queue)
 		t := task{Watcher: w, file: *tracked, startedAt: w.getTime()}
 		w.mutex.Unlock()
 		err := t.runAction(ctx)
 		w.mutex.Lock()
-		tracked.isBusy, tracked.action = false, actionNone
-		w.activity.runningCount -= awaitedCount
+		w.setBusy(file, false)
+		tracked.action = actionNone
 		if t.compared != nil {
 			t.recordComparison(tracked)
 		}
@@ -294,7 +344,10 @@ func (t *task) recordSuccess(tracked *trackedFile) {
 		t.annotateVolume(t.file.fingerprint, shortenDigest(t.version.SHA256), tracked.volumeID)
 		tracked.waitingSince, tracked.tornCount, tracked.comparedDigest = t.startedAt, 0, 0
 	}
-	if t.isNew {
+	if tracked.newVersion = (manifest.FileID{}); t.isNew {
+		if !t.isUnfinished {
+			tracked.newVersion = t.version.ID
+		}
 		t.activity.newFileCount++
 		t.totals.newDataAt = max(t.totals.newDataAt, tracked.changedAt)
 		tracked.appendCount = 0
@@ -338,7 +391,8 @@ func (t *task) recordFailure(tracked *trackedFile, err error) {
 			tracked.reason = err.Error()
 		}
 	default:
-		if tracked.state != fleet.FileFailed && !errors.Is(err, fs.ErrNotExist) {
+		if tracked.state != fleet.FileFailed && !errors.Is(err, fs.ErrNotExist) && t.warningCount < maxReasonCount {
+			t.warningCount++
 			t.options.Logger.Warn("cannot process a watched file", "path", t.getDeliveredPath(tracked.relativePath), "error", err)
 		}
 		tracked.state, tracked.reason = fleet.FileFailed, err.Error()

@@ -125,36 +125,39 @@ type trackedFile struct {
 	extendsVersion bool
 	// needsPrefixComparison reports that unacceptedBytes is the whole size only because that comparison is missing.
 	needsPrefixComparison bool
+	// predatesState reports that the fingerprint was found under [state.isStateLost].
+	predatesState bool
+	// isMemoryBacked is [vfs.Space.IsMemoryBacked] for a file outside the index. It stays tracked, and was last read at comparedAt.
+	isMemoryBacked bool
+	isSaved        bool // the state file has the present timers
+	isAwaited      bool // action counts for [Activity.IsAccepting]
+	isBusy         bool // a worker or the scan is accessing the file
+	// newVersion is zero unless the last task has accepted the finished file. It saves a lookup when the file moves to the index.
+	newVersion manifest.FileID
 	// latestAcceptedAt is the time of the path's newest version, or 0.
 	latestAcceptedAt fleet.Time
 	retryAt          time.Duration
-	// isDatabaseBusy is the result of the last attempt on this fingerprint.
-	isDatabaseBusy bool
-	// hasSidecars reports a database that is not self-contained, and database is nil if it never was one.
-	hasSidecars   bool
-	database      *databaseState
-	overwrittenAt time.Duration
-	sample        sample
-	lastScan      uint32
-	volumeID      uint64 // [directory.volumeID]
+	// database is nil unless hasSidecars has ever been true.
+	database                  *databaseState
+	overwrittenAt, comparedAt time.Duration
+	sample                    sample
+	lastScan                  uint32
+	volumeID                  uint64 // [directory.volumeID]
 	// createdAt is the birth time of a file without a version that may have grown between two distant scans, or 0.
 	createdAt fleet.Time
 	// savedRefusalMinute is the minute of modTime in the state file's refusal, or 0 if it has none.
 	savedRefusalMinute int64
 	// tornCount counts the consecutive copies after max_delay that an overwrite has spoiled.
-	tornCount uint8
-	priority  manifest.Priority
-	novelty   novelty
-	action    action
-	isFAT     bool
-	// predatesState reports that the fingerprint was found under [state.isStateLost].
-	predatesState bool
-	// isMemoryBacked is [vfs.Space.IsMemoryBacked] for a file outside the index. It stays tracked, and was last read at comparedAt.
-	isMemoryBacked bool
-	comparedAt     time.Duration
-	isSaved        bool // the state file has the present timers
-	isAwaited      bool // action counts for [Activity.IsAccepting]
-	isBusy         bool // a worker or the scan is accessing the file
+	tornCount     uint8
+	priority      manifest.Priority
+	lossTolerance uint8
+	novelty       novelty
+	action        action
+	isFAT         bool
+	// isDatabaseBusy is the result of the last attempt on this fingerprint.
+	isDatabaseBusy bool
+	// hasSidecars reports a database that is not self-contained.
+	hasSidecars bool
 }
 
 // computeNextPattern returns the file's pattern after a change that follows tracked.sample.

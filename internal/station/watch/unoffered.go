@@ -35,9 +35,12 @@ func (u *unofferedFiles) markSeen(stamp vfs.Stamp) {
 // countRefusals requires w.mutex.
 func (s *scan) countRefusals() {
 	clear(s.refusedCounts[:])
+	s.failedCount = 0
 	for _, tracked := range s.files {
 		if tracked.state == fleet.FileRefused {
 			s.refusedCounts[tracked.priority]++
+		} else if tracked.hasFailed() {
+			s.failedCount++
 		}
 	}
 }
@@ -51,12 +54,12 @@ func (s *scan) isBehindRefusals(relativePath string) bool {
 	return s.refusedCounts[priority] >= s.overflow.maxWaitingCount
 }
 
-func (s *scan) addUnoffered(key directoryKey, directoryPath string, stamp vfs.Stamp) {
+func (s *scan) addUnoffered(l *listing, stamp vfs.Stamp) {
 	s.total.unofferedCount++
-	u := s.nextUnoffered[key]
+	u := s.nextUnoffered[l.key]
 	if u == nil {
-		u = &unofferedFiles{directoryPath: directoryPath, countByDay: map[time.Time]int{}}
-		s.nextUnoffered[key] = u
+		u = &unofferedFiles{directoryPath: l.relativePath, countByDay: map[time.Time]int{}}
+		s.nextUnoffered[l.key] = u
 	}
 	if u.countByDay[getDay(stamp)]++; getLastChange(stamp).After(u.lastChange) {
 		u.lastChange = getLastChange(stamp)
@@ -74,7 +77,7 @@ func (s *scan) reportUnoffered() {
 			if count <= 0 || s.isIncomplete && !u.isListed { // The latter may only be out of reach.
 				continue
 			}
-			s.options.Logger.Warn("watched files were changed or deleted before the station had room for them", "file_count", count, "date", day.Format(time.DateOnly))
+			s.options.Logger.Warn("watched files were changed or deleted before the station could accept them", "file_count", count, "date", day.Format(time.DateOnly))
 			s.totals.missedCount, s.totals.missedAt, s.totals.missedPath = s.totals.missedCount+count, s.getTime(), s.getDeliveredPath(u.directoryPath)
 			for index := 0; index < count && s.options.ReportMissed != nil; index++ {
 				s.options.ReportMissed(File{ModTime: day})

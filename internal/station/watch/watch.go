@@ -43,6 +43,8 @@ const (
 // Station is the part of [stationstore.Station] that a watcher uses.
 type Station interface {
 	Accept(ctx context.Context, request stationstore.Request) (stationstore.Result, error)
+	AcceptBurst(ctx context.Context, common stationstore.Request, files []stationstore.BurstFile) (isSlow bool)
+	SelectNewPaths(paths []string) (isNew []bool, _ error)
 	AcceptMarker(ctx context.Context, request stationstore.Request, members custody.IDSet) (stationstore.Result, error)
 	ListUnannounced(ctx context.Context, markerPath string) (map[string]manifest.FileID, error)
 	AcceptIncrement(ctx context.Context, request stationstore.Request) error
@@ -120,10 +122,10 @@ type Watcher struct {
 	// growthBytesPerDay is the result of the growthMeter of the scan that began at growthMeasuredAt.
 	growthBytesPerDay float64
 	growthMeasuredAt  time.Time
-	// reasonCount is the number of refusals since the last scan.
-	reasonCount int
-	activity    activityState
-	counted     countedFiles
+	// reasonCount is the number of refusals since the last scan, and warningCount that of the logged failures.
+	reasonCount, warningCount int
+	activity                  activityState
+	counted                   countedFiles
 	// Each queue has its own workers, so that less important files cannot occupy them all.
 	urgentQueue, queue, archiveQueue workQueue
 }
