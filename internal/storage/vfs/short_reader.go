@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -87,7 +88,7 @@ type portableFile struct {
 
 func (f portableFile) ReadStart(data []byte) (int, error) {
 	count, err := f.ReadAt(data, 0)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		err = nil
 	}
 	return count, err
