@@ -149,6 +149,9 @@ func (c *Contact) admitRanges(offer offerMessage) (admitted piece.IndexSet, rang
 	for index := range admitted.Subtract(piece.CollectIndexes(ranges)).All() {
 		ranges = append(ranges, piece.Range{Index: index})
 	}
+	if orderer, isOrderer := c.receiver.sink.(piece.RangeOrderer); isOrderer {
+		orderer.OrderRanges(offer.manifest, ranges)
+	}
 	return admitted, ranges
 }
 

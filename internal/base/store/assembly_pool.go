@@ -36,6 +36,9 @@ type assemblyPool struct {
 	workerCount int
 }
 
+// hasQueue requires Store.mutex.
+func (p *assemblyPool) hasQueue() bool { return len(p.queues[0])+len(p.queues[1]) > 0 }
+
 func newAssemblyPools(coderCount int) (small, large, bundles *assemblyPool) {
 	newPool := func(maxWorkerCount int, memoryBytes int64) *assemblyPool {
 		return &assemblyPool{maxWorkerCount: maxWorkerCount, memory: staging.NewMemory(memoryBytes)}

@@ -89,6 +89,7 @@ func (s *Store) storeRun(run *blockRun) error {
 		for _, b := range run.blocks {
 			s.setBlock(file, b.piece, b.stripe, staging.Block{Checksum: b.checksum, State: staging.BlockWritten})
 		}
+		s.startEarlyExpansion(file)
 	}
 	return nil
 }
@@ -110,7 +111,9 @@ func (s *Store) closePieces(run *blockRun) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, p := range run.endedPieces {
-		p.WriterCount--
+		if p.WriterCount--; p.Blocks[len(p.Blocks)-1].State != staging.BlockMissing {
+			run.file.pieceEndTime = time.Now()
+		}
 		s.incomingBytes -= run.file.PlainPieceBytes()
 	}
 	s.markUncommitted(run.file)

@@ -18,6 +18,8 @@ import (
 const (
 	minStreamingRate = 4 << 20 // bytes a second
 	maxStreamingTime = 30 * time.Second
+	// maxPieceGap is the time from the end of one piece to the first block of the next, at minStreamingRate.
+	maxPieceGap = manifest.DefaultBlockBytes * time.Second / minStreamingRate
 )
 
 // Commit implements [piece.Sink]. A file whose delivery fails stays staged, and Maintain retries it.
@@ -93,7 +95,7 @@ func (f *stagedFile) needsCommit() bool { return f.state.acceptsWrites() || f.st
 // isStreaming requires Store.mutex.
 func (f *stagedFile) isStreaming() bool {
 	age := time.Since(f.unsyncedSince)
-	return f.HasWriter() && age < maxStreamingTime && float64(f.unsyncedBytes) > max(age.Seconds(), 0.1)*minStreamingRate
+	return (f.HasWriter() || time.Since(f.pieceEndTime) < maxPieceGap) && age < maxStreamingTime && float64(f.unsyncedBytes) > max(age.Seconds(), 0.1)*minStreamingRate
 }
 
 // commitFiles makes the written blocks of the selected files durable, and reports their pieces. The

@@ -43,8 +43,9 @@ func (f *stagedFile) getContentBytes() int64 {
 
 // expandFile is finishFile for an encoded file.
 func (s *Store) expandFile(file *stagedFile) error {
+	e := s.takeEarlyPrefix(file)
 	// A delivery that was interrupted after its expansion may have consumed the payload.
-	if file.content.MayExist {
+	if file.content.MayExist && e.writtenBytes == 0 {
 		if info, err := s.fs.Stat(file.content.Path); err == nil && info.Size() == file.getContentBytes() {
 			if err := s.finishDeliverable(file); !errors.Is(err, tree.ErrReadBack) {
 				return err
@@ -54,7 +55,7 @@ func (s *Store) expandFile(file *stagedFile) error {
 			return err
 		}
 	}
-	err := file.content.Write(func(content vfs.File) error { return s.writeContent(file, content) })
+	err := file.content.Write(e.writeContent)
 	if err == nil {
 		err = s.finishDeliverable(file)
 	}
@@ -77,8 +78,9 @@ func (s *Store) discardContent(file *stagedFile) error {
 }
 
 // writeContent decodes file.Data. If that is not the file's payload, the error wraps [tree.ErrReadBack].
-func (s *Store) writeContent(file *stagedFile, content vfs.File) error {
-	e := &expansion{store: s, file: file, content: content}
+func (e *expansion) writeContent(content vfs.File) error {
+	s, file := e.store, e.file
+	e.content = content
 	defer func() { s.expandingBytes.Add(-e.reservedBytes) }()
 	err := e.reserveSpace()
 	switch {
@@ -113,7 +115,14 @@ func (e *expansion) decodeStaged(data vfs.File) error {
 
 func (e *expansion) decodeFrom(payload io.ReaderAt) error {
 	s, file := e.store, e.file
-	if e.data = payload; !file.secret.Delta.IsSpliced() || file.hasOnlyLiterals {
+	if e.data = payload; e.writtenBytes > 0 {
+		table, err := compression.ReadTable(e, file.SizeBytes, file.secret.Encoding)
+		if err != nil {
+			return err
+		}
+		return s.codec.DecodeRange(s.lifetime, e, e, table, e.writtenBytes, file.getContentBytes())
+	}
+	if !file.secret.Delta.IsSpliced() || file.hasOnlyLiterals {
 		return s.decodePayload(e, e, file.SizeBytes, file.secret.Encoding)
 	}
 	splicer := manifest.NewSplicer(e, file.known, file.secret.Delta)

@@ -20,7 +20,14 @@ func (e *expansion) reserveSpace() error {
 	s.space.reserveMutex.Lock()
 	defer s.space.reserveMutex.Unlock()
 	availableBytes, _ := s.getAvailableSpace()
-	requiredBytes := e.file.getContentBytes()
+	requiredBytes := e.file.getContentBytes() - e.writtenBytes
+	if e.writtenBytes > 0 && requiredBytes+e.file.basisBytes > availableBytes { // A payload is consumed from its start.
+		if err := e.content.Truncate(0); err != nil {
+			return err
+		}
+		availableBytes, _ = s.getAvailableSpace()
+		requiredBytes, e.writtenBytes, e.submittedBytes = e.file.getContentBytes(), 0, 0
+	}
 	if e.isConsuming = requiredBytes+e.file.basisBytes > availableBytes && s.space.canPunchHoles && !e.file.isMember(); e.isConsuming {
 		requiredBytes -= e.file.SizeBytes
 	}

@@ -143,6 +143,7 @@ func (s *Store) releaseBlocks(file *stagedFile) {
 	file.Parity.Close()
 	file.content.Close()
 	delete(s.uncommitted, file.ID)
+	delete(s.earlyFiles, file.ID)
 }
 
 // stopDelivery returns a file to a state that accepts writes, where the next commit reports its

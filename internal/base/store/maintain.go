@@ -40,7 +40,7 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	s.dependencies.retryIncrements()
 	s.dependencies.reportUnusable()
 	s.notifier.ReportHook()
-	err := errors.Join(s.deliveries.Maintain(), s.reviewUndecided(), s.chains.updateBudget())
+	err := errors.Join(s.deliveries.Maintain(), s.reviewUndecided(), s.chains.updateBudget(), s.removeIdlePrefixes())
 
 	s.mutex.Lock()
 	hasFailures, needsCompaction := s.findDeliveryError() != nil, s.needsCompaction

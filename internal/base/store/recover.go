@@ -116,6 +116,9 @@ func (s *Store) reconcileStaging(intents map[manifest.FileID]history.Entry) erro
 		s.markRenamed(&delivery.Delivery{StagedID: id, Entry: entry})
 	}
 	for _, file := range s.filesByState[stateReceiving] {
+		if err := s.removeRecoveredPrefix(file); err != nil {
+			return err
+		}
 		s.discardAbsentBlocks(file)
 	}
 	return nil

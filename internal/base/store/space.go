@@ -210,7 +210,7 @@ func (s *Store) evictFile(file *stagedFile, forFile manifest.FileID) error {
 		"file", file.ID, "pieces", file.reported.Len(), "for_file", forFile)
 	if file.state == stateHeld {
 		s.forgetBlocks(file)
-		file.Pieces = nil
+		file.Pieces, file.early = nil, earlyExpansion{}
 		file.reported = piece.IndexSet{}
 		file.isJournaled = false
 		if errors.Is(file.err, errAwaitsPrevious) { // Its pieces may keep the predecessor off the relays.

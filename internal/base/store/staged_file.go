@@ -31,10 +31,12 @@ type stagedFile struct {
 	syncFailureCount int
 	unsyncedBytes    int64 // received since the last commit of the file began
 	unsyncedSince    time.Time
+	pieceEndTime     time.Time     // when the latest piece was finished
 	changed          chan struct{} // nil unless a goroutine is in waitForChange
 	isJournaled      bool
 	signerGeneration uint64 // of the key that signed the manifest, or 0 if unknown
 
+	early earlyExpansion
 	deltaProgress
 	bundleProgress
 }

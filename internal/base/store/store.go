@@ -3,6 +3,7 @@
 // A file passes through these steps:
 //
 //	receive    authenticate each block and write it to staging, a data block at its final offset
+//	           and expand the beginning of a large compressed payload
 //	commit     fsync the blocks of incomplete files, record them in the journal, report their pieces
 //	assemble   once every stripe has k blocks, decode what is missing and write the content
 //	unpack     of a bundle, stage each member as a file whose payload is a section of the bundle's
@@ -99,17 +100,18 @@ type Options struct {
 
 // Store is the base's [piece.Sink].
 type Store struct {
-	options    Options
-	fs         vfs.FS
-	layout     tree.Layout
-	staging    *staging.Directory
-	tree       *tree.Tree
-	deliveries *delivery.Registry
-	notifier   *upload.Notifier
-	history    *history.History // that of deliveries
-	journal    *recordlog.Log
-	codec      *compression.Codec
-	chains     *chainTable
+	options     Options
+	fs          vfs.FS
+	layout      tree.Layout
+	staging     *staging.Directory
+	tree        *tree.Tree
+	deliveries  *delivery.Registry
+	notifier    *upload.Notifier
+	history     *history.History // that of deliveries
+	journal     *recordlog.Log
+	codec       *compression.Codec
+	earlyLimits earlyLimits
+	chains      *chainTable
 
 	lifetime                         context.Context // ends at Close
 	endLifetime                      context.CancelFunc
@@ -140,6 +142,7 @@ type Store struct {
 	files        fileSet
 	filesByState [stateRemoved]fileSet // an index of files, which setState maintains
 	uncommitted  fileSet               // the files that the next commit must examine
+	earlyFiles   fileSet               // the files that may have a prefix of their content
 	unflushed    map[*offerWriter]bool // the writers that have an open run
 	// intents holds the undelivered files of which the journal may have an intent, whether or not it
 	// has their blocks. Recovery takes an intent without a data file as proof of delivery, so their
@@ -174,6 +177,8 @@ func Open(options Options) (*Store, error) {
 		deliveryRequests: concurrency.NewSignal(),
 		files:            fileSet{},
 		uncommitted:      fileSet{},
+		earlyFiles:       fileSet{},
+		earlyLimits:      defaultEarlyLimits,
 		unflushed:        map[*offerWriter]bool{},
 		intents:          map[manifest.FileID]bool{},
 		isSettled:        func(manifest.FileID) bool { return false },

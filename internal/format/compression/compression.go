@@ -25,12 +25,8 @@ import (
 	"courier/internal/format/wire"
 )
 
-const (
-	// ChunkBytes is the size of every chunk of content but the last.
-	ChunkBytes = 1 << 20
-	// maxTableEntryBytes limits an entry of the chunk table: a count of stored chunks, and a saving.
-	maxTableEntryBytes = 9
-)
+// ChunkBytes is the size of every chunk of content but the last.
+const ChunkBytes = 1 << 20
 
 // ErrMalformed is wrapped by errors that report a payload that [Codec.Encode] cannot have written.
 var ErrMalformed = errors.New("malformed compressed payload")
@@ -163,49 +159,21 @@ func (e *encoder) writePayload(data []byte) error {
 // payload once, in order. It writes to content one chunk at a time, from memory that suits direct I/O if the chunk is long, and
 // never more than encoding.ContentBytes. The caller checks the hash of the result.
 func (codec *Codec) Decode(ctx context.Context, content io.Writer, payload io.ReaderAt, payloadBytes int64, encoding manifest.Encoding) error {
-	savedBytes, err := readTable(payload, payloadBytes, encoding)
+	table, err := ReadTable(payload, payloadBytes, encoding)
 	if err != nil {
 		return err
 	}
-	bodies := io.NewSectionReader(payload, 0, payloadBytes-int64(encoding.TableBytes))
-	readBody := func(c *chunk) error {
-		data := acquireBytes(c.contentBytes)[:c.contentBytes-savedBytes[c.index]]
-		if len(data) == c.contentBytes {
-			c.content = data
-		} else {
-			c.body = data
-		}
-		_, err := io.ReadFull(bodies, data)
-		return err
-	}
-	return codec.runPipeline(ctx, encoding.ContentBytes, readBody, codec.decodeBody, writeContentTo(content))
+	return codec.DecodeRange(ctx, content, payload, table, 0, encoding.ContentBytes)
 }
 
-// readTable returns, by chunk index, how much shorter each compressed chunk's body is than its content.
-func readTable(payload io.ReaderAt, payloadBytes int64, encoding manifest.Encoding) (savedBytes map[int64]int, err error) {
-	tableBytes, chunkCount := int64(encoding.TableBytes), countChunks(encoding.ContentBytes)
-	if tableBytes > min(payloadBytes, chunkCount*maxTableEntryBytes) {
-		return nil, fmt.Errorf("%w: a table of %d bytes for %d chunks in %d bytes", ErrMalformed, tableBytes, chunkCount, payloadBytes)
+// DecodeRange is [Codec.Decode] for the content from startOffset to endOffset. Each is a multiple of [ChunkBytes], or the
+// end of the content.
+func (codec *Codec) DecodeRange(ctx context.Context, content io.Writer, payload io.ReaderAt, table *Table, startOffset, endOffset int64) error {
+	readBody := func(c *chunk) error {
+		c.index += startOffset / ChunkBytes
+		return table.readBody(payload, c)
 	}
-	table := make([]byte, tableBytes)
-	if _, err := io.ReadFull(io.NewSectionReader(payload, payloadBytes-tableBytes, tableBytes), table); err != nil {
-		return nil, fmt.Errorf("read the chunk table: %w", err)
-	}
-	d := wire.NewDecoder(table)
-	savedBytes = map[int64]int{}
-	contentBytes := payloadBytes - tableBytes
-	for index := int64(0); d.Len() > 0 && index < chunkCount; index++ {
-		index += int64(d.ReadBounded(uint64(chunkCount - 1 - index)))
-		savedBytes[index] = int(d.ReadBounded(uint64(getChunkBytes(index, encoding.ContentBytes))))
-		contentBytes += int64(savedBytes[index])
-	}
-	if contentBytes != encoding.ContentBytes {
-		d.Failf("the chunks have %d bytes, expected %d", contentBytes, encoding.ContentBytes)
-	}
-	if err := d.Finish(); err != nil {
-		return nil, fmt.Errorf("%w: chunk table: %w", ErrMalformed, err)
-	}
-	return savedBytes, nil
+	return codec.runPipeline(ctx, endOffset-startOffset, readBody, codec.decodeBody, writeContentTo(content))
 }
 
 func (codec *Codec) decodeBody(c *chunk) error {

@@ -8,24 +8,19 @@ import (
 
 // reader decodes the chunks that are asked for, and keeps the last.
 type reader struct {
-	codec        *Codec
-	payload      io.ReaderAt
-	contentBytes int64
-	bodyOffsets  []int64 // of each chunk, and of the table
-	decoded      *chunk
+	*Table
+	codec   *Codec
+	payload io.ReaderAt
+	decoded *chunk
 }
 
 // NewReader is [Codec.Decode] with random access. The result is not safe for concurrent use.
 func (codec *Codec) NewReader(payload io.ReaderAt, payloadBytes int64, encoding manifest.Encoding) (io.ReaderAt, error) {
-	savedBytes, err := readTable(payload, payloadBytes, encoding)
+	table, err := ReadTable(payload, payloadBytes, encoding)
 	if err != nil {
 		return nil, err
 	}
-	r := &reader{codec: codec, payload: payload, contentBytes: encoding.ContentBytes, bodyOffsets: []int64{0}}
-	for index := range countChunks(encoding.ContentBytes) {
-		r.bodyOffsets = append(r.bodyOffsets, r.bodyOffsets[index]+int64(getChunkBytes(index, r.contentBytes)-savedBytes[index]))
-	}
-	return r, nil
+	return &reader{Table: table, codec: codec, payload: payload}, nil
 }
 
 func (r *reader) ReadAt(data []byte, offset int64) (readBytes int, _ error) {
@@ -47,14 +42,8 @@ func (r *reader) loadChunk(index int64) error {
 		return nil
 	}
 	c := &chunk{index: index, contentBytes: getChunkBytes(index, r.contentBytes)}
-	data := acquireBytes(c.contentBytes)[:r.bodyOffsets[index+1]-r.bodyOffsets[index]]
-	if len(data) == c.contentBytes {
-		c.content = data
-	} else {
-		c.body = data
-		defer releaseBytes(data)
-	}
-	if _, err := io.ReadFull(io.NewSectionReader(r.payload, r.bodyOffsets[index], int64(len(data))), data); err != nil {
+	defer func() { releaseBytes(c.body) }()
+	if err := r.readBody(r.payload, c); err != nil {
 		return err
 	}
 	if err := r.codec.decodeBody(c); err != nil {

@@ -104,6 +104,12 @@ type Sink interface {
 	Commit(awaitedFiles ...manifest.FileID) error
 }
 
+// A RangeOrderer is a [Sink] that can use some pieces before the others have arrived.
+type RangeOrderer interface {
+	// OrderRanges permutes the ranges of a request for m, which has been verified.
+	OrderRanges(m *manifest.Manifest, ranges []Range)
+}
+
 // Eviction names the files whose pieces the base gives up to make room for ForFile.
 type Eviction struct {
 	Files   []manifest.FileID

@@ -101,6 +101,24 @@ func (f *File) HasEnoughBlocks() bool {
 	return true
 }
 
+// FindDataEnd returns the offset of the first byte from offset on that no data block has, or the size of the payload.
+func (f *File) FindDataEnd(offset int64) int64 {
+	for offset < f.SizeBytes {
+		index := uint8(offset / f.PlainPieceBytes())
+		position := slices.IndexFunc(f.Pieces, func(p *Piece) bool { return p.Index == index })
+		if position < 0 {
+			return offset
+		}
+		for stripe := int(offset % f.PlainPieceBytes() / int64(f.BlockBytes)); stripe < f.StripeCount(); stripe++ {
+			if f.Pieces[position].Blocks[stripe].State == BlockMissing {
+				return min(max(offset, f.BlockOffset(index, stripe)), f.SizeBytes)
+			}
+		}
+		offset = int64(index+1) * f.PlainPieceBytes()
+	}
+	return f.SizeBytes
+}
+
 // LocateBlock returns where a block is stored.
 func (f *File) LocateBlock(p *Piece, stripe int) (target *Payload, offset int64, sizeBytes int) {
 	if p.Index >= f.K {

@@ -66,6 +66,16 @@ func (p *Payload) Read(operation func(vfs.File) error) error { return p.useFile(
 // Write calls operation with the file, which it creates if necessary.
 func (p *Payload) Write(operation func(vfs.File) error) error { return p.useFile(true, operation) }
 
+// WriteVolatile is Write, except that the file does not stay open until it is synced.
+func (p *Payload) WriteVolatile(operation func(vfs.File) error) error {
+	file, err := p.acquireFile(true)
+	if err != nil {
+		return err
+	}
+	defer p.releaseFile(false)
+	return operation(file)
+}
+
 // Create returns the file, which must not exist. It stays open until [Payload.Release], and the caller syncs it.
 func (p *Payload) Create(mode fs.FileMode) (file vfs.File, err error) {
 	p.mutex.Lock()
