@@ -242,6 +242,7 @@ func (c *Contact) runReader(ctx context.Context) {
 		}
 	}
 	frameCount := 0
+	c.payload.retainBytes = c.inbound.retainBytes
 	postEvent(event{err: c.inbound.run(ctx, func(m message) error {
 		frameCount++
 		if _, isHello := m.(helloMessage); isHello != (frameCount == 1) {

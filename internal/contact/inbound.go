@@ -5,16 +5,19 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
+
+	"courier/internal/storage/buffer"
 )
 
-// inbound reads messages from a connection into one buffer.
+// inbound reads messages from a connection.
 type inbound struct {
 	conn    Conn
 	timeout time.Duration
 	buffer  []byte
+	// raw has the bytes of the current message that came outside TLS. It is nil or from package buffer.
+	raw []byte
 	// keepsCutBlocks passes on what has arrived of a raw block when the connection fails.
 	keepsCutBlocks bool
 	// agreedTimeout is the [time.Duration] that both nodes apply, or 0 in protocol version 2.
@@ -58,6 +61,7 @@ func (in *inbound) run(ctx context.Context, handleMessage func(message) error) e
 	if conn, ok := in.conn.(readTimeoutSetter); ok {
 		conn.SetReadTimeout(in.getReadTimeout())
 	}
+	defer in.releaseRaw()
 	for reader := bufio.NewReader(in); ctx.Err() == nil; {
 		m, err := in.receiveMessage(reader)
 		if m == nil {
@@ -76,6 +80,7 @@ func (in *inbound) run(ctx context.Context, handleMessage func(message) error) e
 // receiveMessage reads and decodes the next frame. It returns raw bytes as a [blockMessage] or a
 // [fragmentMessage]. With an error, the message is nil or the fragment that has arrived before it.
 func (in *inbound) receiveMessage(reader *bufio.Reader) (m message, err error) {
+	in.releaseRaw()
 	if in.buffer, err = readFrame(reader, in.buffer); err != nil {
 		return nil, err
 	}
@@ -89,20 +94,34 @@ func (in *inbound) receiveMessage(reader *bufio.Reader) (m message, err error) {
 	if reader.Buffered() > 0 {
 		return nil, fmt.Errorf("%w: %d bytes follow a raw block frame in its TLS record", ErrProtocol, reader.Buffered())
 	}
-	in.buffer = slices.Grow(in.buffer[:0], raw.length)[:raw.length]
+	in.raw = buffer.Acquire(raw.length)
 	totalCount := 0
 	for totalCount < raw.length && err == nil {
 		var count int
-		count, err = in.readWithTimeout(in.conn.ReadRaw, in.buffer[totalCount:])
+		count, err = in.readWithTimeout(in.conn.ReadRaw, in.raw[totalCount:])
 		totalCount += count
 	}
 	switch {
 	case err == nil && !isFragment:
-		return blockMessage(in.buffer), nil
+		return blockMessage(in.raw), nil
 	case err == nil || in.keepsCutBlocks && totalCount > 0:
-		return fragmentMessage{raw.offset, in.buffer[:totalCount]}, err
+		return fragmentMessage{raw.offset, in.raw[:totalCount]}, err
 	}
 	return nil, err
+}
+
+func (in *inbound) releaseRaw() {
+	buffer.Release(in.raw)
+	in.raw = nil
+}
+
+// retainBytes returns data in memory from package buffer, which the caller releases. It copies unless data is the current raw block.
+func (in *inbound) retainBytes(data []byte) []byte {
+	if len(in.raw) == 0 || len(data) != len(in.raw) || &data[0] != &in.raw[0] {
+		return append(buffer.Acquire(len(data))[:0], data...)
+	}
+	in.raw = nil
+	return data
 }
 
 // countUsefulBytes returns the bytes that have arrived, without those of link messages.
@@ -111,15 +130,15 @@ func (in *inbound) countUsefulBytes() int64 {
 }
 
 // Read implements [io.Reader].
-func (in *inbound) Read(buffer []byte) (int, error) { return in.readWithTimeout(in.conn.Read, buffer) }
+func (in *inbound) Read(data []byte) (int, error) { return in.readWithTimeout(in.conn.Read, data) }
 
 // readWithTimeout calls read, which fails after the timeout passes in silence.
-func (in *inbound) readWithTimeout(read func([]byte) (int, error), buffer []byte) (int, error) {
+func (in *inbound) readWithTimeout(read func([]byte) (int, error), data []byte) (int, error) {
 	if err := in.conn.SetReadDeadline(time.Now().Add(in.getReadTimeout())); err != nil {
 		return 0, err
 	}
 	in.isWaiting.Store(true)
-	count, err := read(buffer)
+	count, err := read(data)
 	in.isWaiting.Store(false)
 	in.byteCount.Add(int64(count))
 	return count, err

@@ -11,14 +11,20 @@ import (
 	"courier/internal/storage/concurrency"
 )
 
+// minProgressInterval spares a fast link a wake-up of the event loop for each block.
+const minProgressInterval = 5 * time.Millisecond
+
 // payloadWriter writes arriving blocks to the store. It runs on the reading goroutine, while each
 // block is in that core's cache (journal/pipeline-speed.md). That goroutine owns all fields but the
 // channels and the atomic ones.
 type payloadWriter struct {
 	// expected has the requests that the event loop has sent, oldest first, without the empty ones.
 	expected chan *expectedPayload
-	// progressed is notified after every minCommitBytes.
-	progressed concurrency.Signal
+	// progressed is notified after minCommitBytes, but at most once in minProgressInterval.
+	progressed   concurrency.Signal
+	progressTime time.Time
+	// retainBytes is [inbound.retainBytes].
+	retainBytes func([]byte) []byte
 
 	current *expectedPayload // nil between requests
 	// writer stores the range that is arriving. It is nil before the range's first block, and while
@@ -142,7 +148,7 @@ func (p *payloadWriter) writeBlock(sealed []byte) error {
 		if err != nil {
 			return p.loseRange(err)
 		}
-		p.writer = addWriteBehind(writer, p.current.header, p.current.ranges[0])
+		p.writer = addWriteBehind(writer, p.current.header, p.current.ranges[0], p.retainBytes)
 	}
 	if err := p.writer.WriteBlock(sealed); err != nil {
 		return p.loseRange(err)
@@ -172,7 +178,8 @@ func (p *payloadWriter) countPayload(sizeBytes int64) {
 	if totalBytes == sizeBytes {
 		p.firstBlockNanos.Store(int64(time.Since(p.createdAt)))
 	}
-	if totalBytes%minCommitBytes < sizeBytes {
+	if totalBytes%minCommitBytes < sizeBytes && time.Since(p.progressTime) >= minProgressInterval {
+		p.progressTime = time.Now()
 		p.progressed.Notify()
 	}
 }

@@ -12,10 +12,10 @@ import (
 
 const (
 	// A range is written on a second goroutine if it has minWriteBehindBytes and the node has minWriteBehindCores. With
-	// less, the copy and the wake-ups cost more than the overlap gains. See journal/long-runs.md.
+	// less, the wake-ups cost more than the overlap gains. See journal/long-runs.md.
 	minWriteBehindBytes = 1 << 20
 	minWriteBehindCores = 3
-	maxWriteBehindCount = 2
+	maxWriteBehindCount = 4
 )
 
 // A writeBehind lets a store copy one block while later ones are hashed, and the reading goroutine receives the next. It
@@ -23,9 +23,11 @@ const (
 type writeBehind struct {
 	store   piece.Writer
 	hashing piece.HashingWriter // store, or nil
-	blocks  chan *queuedBlock
-	worker  sync.WaitGroup
-	err     atomic.Pointer[error]
+	// retainBytes is [inbound.retainBytes].
+	retainBytes func([]byte) []byte
+	blocks      chan *queuedBlock
+	worker      sync.WaitGroup
+	err         atomic.Pointer[error]
 }
 
 type queuedBlock struct {
@@ -35,15 +37,15 @@ type queuedBlock struct {
 }
 
 // addWriteBehind returns the writer to use for the range r of store.
-func addWriteBehind(store piece.Writer, header manifest.Header, r piece.Range) piece.Writer {
+func addWriteBehind(store piece.Writer, header manifest.Header, r piece.Range, retainBytes func([]byte) []byte) piece.Writer {
 	if countRangeBytes(header, []piece.Range{r}) < minWriteBehindBytes || concurrency.CountCores() < minWriteBehindCores {
 		return store
 	}
-	return startWriteBehind(store)
+	return startWriteBehind(store, retainBytes)
 }
 
-func startWriteBehind(store piece.Writer) *writeBehind {
-	w := &writeBehind{store: store, blocks: make(chan *queuedBlock, maxWriteBehindCount)}
+func startWriteBehind(store piece.Writer, retainBytes func([]byte) []byte) *writeBehind {
+	w := &writeBehind{store: store, retainBytes: retainBytes, blocks: make(chan *queuedBlock, maxWriteBehindCount)}
 	w.hashing, _ = store.(piece.HashingWriter)
 	w.worker.Go(func() {
 		for block := range w.blocks {
@@ -72,7 +74,7 @@ func (w *writeBehind) getError() error {
 
 // WriteBlock implements [piece.Writer].
 func (w *writeBehind) WriteBlock(sealed []byte) error {
-	block := &queuedBlock{sealed: append(buffer.Acquire(len(sealed))[:0], sealed...)}
+	block := &queuedBlock{sealed: w.retainBytes(sealed)}
 	if w.hashing != nil {
 		block.hasher.Go(func() { block.hash = piece.HashBlock(block.sealed) })
 	}

@@ -43,7 +43,7 @@ func TestWriteBehindKeepsTheOrderAndReportsErrors(t *testing.T) {
 		var store recordingWriter
 		var reused []byte
 		var err error
-		writer := startWriteBehind(&store)
+		writer := startWriteBehind(&store, new(inbound).retainBytes)
 		for i := 0; i < len(test.blocks) && err == nil; i++ {
 			reused = append(reused[:0], test.blocks[i]...)
 			err = writer.WriteBlock(reused)
@@ -68,7 +68,7 @@ func (w *hashingWriter) WriteHashedBlock(sealed []byte, hash [32]byte) error {
 
 func TestWriteBehindHashesForAStoreThatNeedsIt(t *testing.T) {
 	var store hashingWriter
-	writer := startWriteBehind(&store)
+	writer := startWriteBehind(&store, new(inbound).retainBytes)
 	err := errors.Join(writer.WriteBlock([]byte("a")), writer.WriteBlock([]byte("b")), writer.Finish([]byte("signature")))
 	if expected := []string{"a true", "b true", "signature"}; err != nil || !slices.Equal(store.calls, expected) {
 		t.Errorf("calls %v and error %v, expected %v", store.calls, err, expected)
