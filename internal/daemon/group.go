@@ -42,6 +42,8 @@ type GroupHost interface {
 	DialMember(ctx context.Context, network, address string) (net.Conn, error)
 	// GetRetainedLogBytes returns [group.Options.RetainedLogBytes].
 	GetRetainedLogBytes() uint64
+	// ObserveCommand is [mirror.Options.OnApply].
+	ObserveCommand(index uint64, isCopy bool)
 }
 
 // A groupMember is the part of a daemon that outlasts the terms in which the base runs on its machine.
@@ -119,6 +121,7 @@ func (g *groupMember) openMember(key *identity.Member, pushState *push.StateFile
 	}
 	if host, isGroupHost := d.Host.(GroupHost); isGroupHost {
 		options.Listener, options.Dial, options.RetainedLogBytes = host.ListenForMembers(), host.DialMember, host.GetRetainedLogBytes()
+		options.OnApply = host.ObserveCommand
 	} else if options.Dial = (&net.Dialer{}).DialContext; d.Config.GroupListen == "" {
 		return fmt.Errorf("%s is a member of a base group, and needs group_listen = %q", key.Name, key.Address)
 	} else if options.Listener, err = net.Listen("tcp", d.Config.GroupListen); err != nil {

@@ -19,12 +19,15 @@ const (
 	urgentRequestCount = 3
 )
 
-// A commit needs a file only on a majority. The other followers leave a large file to those with the lowest IDs, and later
+// A commit needs content only on a majority. The other followers leave large content to those with the lowest IDs, and later
 // fetch it from them, so that the leader of three sends it only once.
 const (
 	// A follower would lag too long behind the ack of a file above maxDeferredBytes.
+	minDeferredBytes = 1 << 20
 	maxDeferredBytes = 1 << 30
-	// It fetches the file after all if the others are slower than minDeferredBytesPerSecond after minDeferral.
+	// It fetches the content after all if the others are slower than minDeferredBytesPerSecond after minDeferral. Every ack
+	// waits for the segments before it, so it then defers none for segmentDeferralPause.
+	segmentDeferralPause      = 30 * time.Second
 	minDeferredBytesPerSecond = 32 << 20
 	minDeferral               = 400 * time.Millisecond
 )
@@ -35,8 +38,9 @@ type fetch struct {
 	requestCount                  int
 	firstRequestedAt, requestedAt time.Time
 	isRunning                     bool
-	// fileBytes is the size of a file that is copied ahead, or 0 for a segment.
-	fileBytes int64
+	sizeBytes                     int64
+	// isCopiedAhead distinguishes a large file from a segment.
+	isCopiedAhead bool
 }
 
 func (r *replicaRun) startFetches(requests []group.ContentRequest, isCopying bool) {
@@ -48,23 +52,22 @@ func (r *replicaRun) startFetches(requests []group.ContentRequest, isCopying boo
 	var deferredBytes int64
 	for _, f := range r.fetches {
 		if f.isRunning {
-			freeCountByIsCopyAhead[f.fileBytes > 0]--
-		} else {
-			deferredBytes += f.fileBytes
+			freeCountByIsCopyAhead[f.isCopiedAhead]--
+		} else if f.isCopiedAhead {
+			deferredBytes += f.sizeBytes
 		}
 	}
 	mayDefer := r.hasPreferredFollowers()
 	for _, request := range requests {
 		key := fetchKey{request.Term, request.Number}
-		f := cmp.Or(r.fetches[key], &fetch{firstRequestedAt: time.Now(), fileBytes: mirror.GetCopyAheadBytes(request.Description)})
+		f := cmp.Or(r.fetches[key], &fetch{firstRequestedAt: time.Now()})
+		f.sizeBytes, f.isCopiedAhead = mirror.MeasureContent(request.Description)
 		r.fetches[key], f.requestCount, f.requestedAt = f, f.requestCount+1, time.Now()
-		deferral := minDeferral + time.Duration(max(deferredBytes, f.fileBytes))*(time.Second/minDeferredBytesPerSecond)
-		isDeferred := mayDefer && f.fileBytes > 0 && f.fileBytes <= maxDeferredBytes && time.Since(f.firstRequestedAt) < deferral
-		if f.isRunning || isDeferred || isCopying && f.requestCount < urgentRequestCount || freeCountByIsCopyAhead[f.fileBytes > 0] <= 0 {
+		if f.isRunning || isCopying && f.requestCount < urgentRequestCount || freeCountByIsCopyAhead[f.isCopiedAhead] <= 0 || mayDefer && r.deferFetch(f, deferredBytes) {
 			continue
 		}
 		f.isRunning = true
-		freeCountByIsCopyAhead[f.fileBytes > 0]--
+		freeCountByIsCopyAhead[f.isCopiedAhead]--
 		r.tasks.Go(func() {
 			err := r.mirror.FetchContent(r.Member.lifetime, request.Description)
 			r.reportFetch(request, err)
@@ -76,6 +79,18 @@ func (r *replicaRun) startFetches(requests []group.ContentRequest, isCopying boo
 			})
 		})
 	}
+}
+
+// deferFetch reports whether the preferred followers still have time for f, beside files of deferredBytes.
+func (r *replicaRun) deferFetch(f *fetch, deferredBytes int64) bool {
+	if f.sizeBytes < minDeferredBytes || f.sizeBytes > maxDeferredBytes || !f.isCopiedAhead && time.Since(r.deferralExpiredAt) < segmentDeferralPause {
+		return false
+	}
+	isExpired := time.Since(f.firstRequestedAt) >= minDeferral+time.Duration(max(deferredBytes, f.sizeBytes))*(time.Second/minDeferredBytesPerSecond)
+	if isExpired {
+		r.deferralExpiredAt = time.Now()
+	}
+	return !isExpired
 }
 
 func (r *replicaRun) reportFetch(request group.ContentRequest, err error) {

@@ -1,16 +1,20 @@
 package member
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"courier/internal/base/group"
 	"courier/internal/base/group/logfile"
 	"courier/internal/base/group/mirror"
+	"courier/internal/format/wire"
 	"courier/internal/identity"
 	"courier/internal/storage/statefile"
 	"courier/internal/storage/vfs"
@@ -35,14 +39,27 @@ func (f Files) listOriginPaths() []string {
 	return []string{filepath.Join(f.LogDirectory, "origin"), filepath.Join(f.Directory, "origin")}
 }
 
-func (f Files) saveState(fileSystem vfs.FS, log group.Log) error {
-	if err := vfs.MkdirAllSynced(fileSystem, f.LogDirectory, 0o700); err != nil {
+// describeOrigin returns the body of the origin files: the member, and then the identities of its required content areas.
+func (f Files) describeOrigin(fileSystem vfs.FS, key *identity.Member) (owner, body []byte, err error) {
+	owner = wire.AppendUint64(wire.AppendBytes(nil, key.GroupID), key.ID)
+	body = slices.Clone(owner)
+	for _, area := range f.Areas {
+		if area.IsContent && area.IsRequired && err == nil {
+			body, err = statefile.AppendIdentity(body, fileSystem, area.Path)
+		}
+	}
+	return owner, body, err
+}
+
+func (f Files) saveState(fileSystem vfs.FS, key *identity.Member, log group.Log) error {
+	_, body, err := f.describeOrigin(fileSystem, key)
+	if err := cmp.Or(err, vfs.MkdirAllSynced(fileSystem, f.LogDirectory, 0o700)); err != nil {
 		return err
 	}
-	err := logfile.Create(fileSystem, f.getLogPath(), log)
+	err = logfile.Create(fileSystem, f.getLogPath(), log)
 	for _, path := range f.listOriginPaths() {
 		if err == nil {
-			err = originFormat.WriteOriginal(fileSystem, path, nil)
+			err = originFormat.WriteOriginal(fileSystem, path, body)
 		}
 	}
 	return err
@@ -61,7 +78,7 @@ func ConvertMember(certificate identity.MemberCertificate) group.Member {
 
 // checkOrigin makes the member start again as one that has lost everything, if either of its disks is new, a copy, or
 // older than the other. It deletes none of the base's files.
-func (f Files) checkOrigin(fileSystem vfs.FS, logger *slog.Logger) error {
+func (f Files) checkOrigin(fileSystem vfs.FS, key *identity.Member, logger *slog.Logger) error {
 	for _, area := range f.Areas {
 		if _, err := fileSystem.Stat(area.Path); err != nil && area.IsRequired {
 			return err
@@ -86,15 +103,30 @@ func (f Files) checkOrigin(fileSystem vfs.FS, logger *slog.Logger) error {
 		}
 	}
 	logger.Info("this member has no state of its own, and will copy another's")
-	return f.Distrust(fileSystem)
-}
-
-// Distrust makes a stopped member forget its log, and compare all its files with another member's.
-func (f Files) Distrust(fileSystem vfs.FS) error {
-	if err := mirror.Reset(fileSystem, f.Layout); err != nil {
+	owner, expectedBody, err := f.describeOrigin(fileSystem, key)
+	if err != nil {
 		return err
 	}
-	return f.saveState(fileSystem, group.Log{State: group.State{IsStale: true}})
+	origin := mirror.TreeForeign
+	if body, isOriginal, _ := originFormat.ReadOriginal(fileSystem, f.listOriginPaths()[1]); isOriginal && bytes.Equal(body, expectedBody) {
+		origin = mirror.TreeOriginal
+	} else if bytes.HasPrefix(body, owner) {
+		origin = mirror.TreeCopied
+	}
+	if err := mirror.Reset(fileSystem, f.Layout, origin); err != nil {
+		return err
+	}
+	return f.saveState(fileSystem, key, group.Log{State: group.State{IsStale: true}})
+}
+
+// Distrust makes a stopped member forget its log at its next start, and compare its files with another member's.
+func (f Files) Distrust(fileSystem vfs.FS) error {
+	if err := fileSystem.Remove(f.listOriginPaths()[0]); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(f.LogDirectory)
 }
 
 type noPeers struct{}

@@ -59,7 +59,7 @@ func (f Files) Found(fileSystem vfs.FS, key *identity.Member, fileCount int64) e
 		err = mirror.Found(fileSystem, f.Layout, fileCount)
 	}
 	if err == nil {
-		err = f.saveState(fileSystem, group.NewLog(ConvertMember(key.MemberCertificate), mirror.FirstIndex))
+		err = f.saveState(fileSystem, key, group.NewLog(ConvertMember(key.MemberCertificate), mirror.FirstIndex))
 	}
 	if err != nil {
 		return err

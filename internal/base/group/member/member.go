@@ -44,8 +44,9 @@ type Options struct {
 	Version string
 	// HasHook is that of [mirror.Options].
 	HasHook bool
-	// RetainedLogBytes, which only tests set, is that of [group.Options].
+	// Only tests set RetainedLogBytes, which is that of [group.Options], and OnApply, which is that of [mirror.Options].
 	RetainedLogBytes uint64
+	OnApply          func(index uint64, isCopy bool)
 }
 
 // Member is safe for concurrent use.
@@ -89,10 +90,10 @@ func Open(options Options) (*Member, error) {
 		options: options, id: group.MemberID(options.Key.ID), logger: options.Logger, peers: map[group.MemberID]*peer{}, changed: make(chan struct{}),
 		inbox: make(chan incomingMessage, inboxCapacity), calls: make(chan func(*group.Replica), inboxCapacity), wakeup: concurrency.NewSignal(),
 	}
-	err := options.Files.checkOrigin(options.FS, options.Logger)
+	err := options.Files.checkOrigin(options.FS, options.Key, options.Logger)
 	if err == nil {
 		m.mirror, err = mirror.Open(mirror.Options{
-			FS: options.FS, Layout: options.Files.Layout, Peers: network{m}, Logger: m.logger, HasHook: options.HasHook, OnProgress: m.wakeup.Notify,
+			FS: options.FS, Layout: options.Files.Layout, Peers: network{m}, Logger: m.logger, HasHook: options.HasHook, OnProgress: m.wakeup.Notify, OnApply: options.OnApply,
 			ReadDigests: func(visit func([sha256.Size]byte)) error {
 				return history.ReadDigests(options.FS, options.Files.HistoryPath, visit)
 			},

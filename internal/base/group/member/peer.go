@@ -132,9 +132,16 @@ func (m *Member) streamMessages(p *peer) error {
 		next := &report{}
 		if err := reports.Decode(next); err != nil {
 			return describeFailure(ctx, err)
+		} else if err := next.checkFormat(); err != nil {
+			return err
 		}
 		watchdog.Reset(silenceTimeout)
 		m.mutex.Lock()
+		for _, member := range next.Members {
+			if m.view.Leader == 0 {
+				m.ensurePeer(group.Member{ID: member.ID, Name: member.Name, Address: member.Address})
+			}
+		}
 		if p.report == nil {
 			m.logger.Info("a member of the base group is reachable", "member", p.Name)
 		}

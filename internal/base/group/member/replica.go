@@ -50,7 +50,8 @@ type replicaRun struct {
 	// usefulAt is the last time at which the leader could serve, or began to lead.
 	usefulAt, handoverAt time.Time
 
-	fetches map[fetchKey]*fetch
+	fetches           map[fetchKey]*fetch
+	deferralExpiredAt time.Time
 
 	heartbeatMutex sync.Mutex
 	heartbeats     map[group.MemberID]sentHeartbeat

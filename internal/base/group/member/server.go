@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -24,13 +25,21 @@ const (
 	forwardedPath = "/v1/forwarded"
 )
 
+// formatVersion covers the messages, the commands and the replicated files. See "Releases" in docs/formats/group.md.
+const formatVersion = 1
+
 // maxBodyBytes limits a message, and a request of package mirror.
 const maxBodyBytes = 2 * group.MaxCommandBytes
 
 // A report is what a member says about itself to one peer.
 type report struct {
-	Version  string `json:"version"`
-	IsLeader bool   `json:"is_leader"`
+	Version string `json:"version"`
+	// Format is the newest format of the group that the sender can use, and MinFormat the oldest.
+	Format    int `json:"format"`
+	MinFormat int `json:"min_format"`
+	// Members is sent to a peer that is no source. Two members that have lost their logs would otherwise never dial each other.
+	Members  []reportedMember `json:"members,omitempty"`
+	IsLeader bool             `json:"is_leader"`
 	// ContactAddress is where the base accepts contacts, while it runs on this member.
 	ContactAddress string `json:"contact_address,omitempty"`
 	// ListsPeer reports that the receiver is among the sender's members.
@@ -46,13 +55,32 @@ type report struct {
 	Error         string `json:"error,omitempty"`
 }
 
+type reportedMember struct {
+	ID      group.MemberID `json:"id"`
+	Name    string         `json:"name"`
+	Address string         `json:"address"`
+}
+
+// checkFormat fails unless the sender of r shares a format with this release.
+func (r *report) checkFormat() error {
+	if r.MinFormat > formatVersion {
+		return fmt.Errorf("it runs courier %s, which needs the group's format %d, and this member has %d; upgrade this member", r.Version, r.MinFormat, formatVersion)
+	}
+	return nil
+}
+
 // describeSelf requires mutex.
 func (m *Member) describeSelf(to group.MemberID) report {
 	progress := m.mirror.GetProgress()
 	r := report{
-		Version: m.options.Version, IsLeader: m.view.Leader == m.id, ListsPeer: m.view.hasMember(to),
+		Version: m.options.Version, Format: formatVersion, MinFormat: formatVersion, IsLeader: m.view.Leader == m.id, ListsPeer: m.view.hasMember(to),
 		IsSource: m.view.isSource && !progress.IsCopying && progress.Err == nil, IsCopying: progress.IsCopying, IsStale: m.view.IsStale,
 		CompleteIndex: progress.CompleteIndex, FileCount: progress.FileCount, PinnedBytes: progress.PinnedBytes, FreeBytes: m.freeBytes,
+	}
+	if peerReport := m.getReport(to); r.ListsPeer && (peerReport == nil || !peerReport.IsSource) {
+		for _, member := range m.view.Members {
+			r.Members = append(r.Members, reportedMember{member.ID, member.Name, member.Address})
+		}
 	}
 	if m.view.term != nil && m.view.term.GetLifetime().Err() == nil {
 		r.ContactAddress = m.contactAddress

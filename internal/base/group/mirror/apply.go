@@ -3,7 +3,6 @@ package mirror
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -37,18 +36,18 @@ func isRefusal(err error) bool {
 }
 
 // applyOperations returns the refusal of each operation, and fails on any other error. It requires applyMutex.
-func (m *Mirror) applyOperations(index uint64, operations []*operation) (refusals []error, deliveryCount int64, err error) {
+func (m *Mirror) applyOperations(index uint64, id serial, operations []*operation) (refusals []error, deliveryCount int64, err error) {
 	if m.step.startedAt.IsZero() {
 		m.step.startedAt = time.Now()
 	}
-	refusals = make([]error, len(operations))
+	m.step.index, m.step.command, refusals = index, id, make([]error, len(operations))
 	var deliveries []int
 	var destinations []name
 	for position, o := range operations {
 		m.step.touched.add(m.layout, o)
 		if m.layout.isDelivery(o) {
 			deliveries, destinations = append(deliveries, position), append(destinations, o.name)
-		} else if refusals[position] = m.applyOperation(index, o); refusals[position] != nil && !isRefusal(refusals[position]) {
+		} else if refusals[position] = m.applyOperation(o); refusals[position] != nil && !isRefusal(refusals[position]) {
 			return nil, 0, refusals[position]
 		}
 	}
@@ -69,7 +68,7 @@ func (m *Mirror) applyOperations(index uint64, operations []*operation) (refusal
 				if m.layout.findArea(o.name) != area {
 					tree = m.getTree(o.name)
 				}
-				if refusals[position] = m.applyDelivery(index, o, tree); !isRefusal(refusals[position]) {
+				if refusals[position] = m.applyDelivery(o, tree); !isRefusal(refusals[position]) {
 					err = cmp.Or(err, refusals[position])
 				}
 			}
@@ -79,24 +78,24 @@ func (m *Mirror) applyOperations(index uint64, operations []*operation) (refusal
 	return refusals, int64(len(deliveries)), err
 }
 
-func (m *Mirror) applyOperation(index uint64, o *operation) error {
+func (m *Mirror) applyOperation(o *operation) error {
 	path := m.layout.locate(o.name)
 	switch o.kind {
 	case kindWrite, kindTruncate, kindPunchHole:
-		return m.changeBytes(index, o)
+		return m.changeBytes(o)
 	case kindSetMode:
 		return ignoreUnsupportedMode(m.fs.Chmod(path, o.mode))
 	case kindSetTime:
 		return m.fs.Chtimes(path, o.modTime)
 	case kindMakeDirectory:
 		if info, err := m.fs.Lstat(path); err == nil && info.IsDir() { // The leader has made its own.
-			m.recordName(index, o.name, offsetCreated)
+			m.recordName(o.name, offsetCreated)
 			return nil
 		}
-		m.prepareChange(index, o.name, offsetCreated)
+		m.prepareChange(o.name, offsetCreated)
 		return m.createDirectories(m.step, o.name, o.mode)
 	case kindPut:
-		m.prepareChange(index, o.name, offsetReplaced)
+		m.prepareChange(o.name, offsetReplaced)
 		return m.putStateFile(o)
 	case kindDiscard:
 		if info, err := m.fs.Lstat(path); err == nil && (!info.Mode().IsRegular() || info.Size() != o.sizeBytes) {
@@ -104,10 +103,10 @@ func (m *Mirror) applyOperation(index uint64, o *operation) error {
 		}
 		fallthrough
 	case kindRemove:
-		m.prepareChange(index, o.name, offsetReplaced)
+		m.prepareChange(o.name, offsetRemoved)
 		return m.removeName(o.name)
 	default:
-		return m.copyName(index, o)
+		return m.copyName(o)
 	}
 }
 
@@ -118,20 +117,20 @@ func ignoreUnsupportedMode(err error) error {
 	return err
 }
 
-func (m *Mirror) recordName(index uint64, n name, offset int64) {
-	m.step.addChange(change{index, n, offset})
+func (m *Mirror) recordName(n name, offset int64) {
+	m.step.addChange(n, offset)
 	m.step.addDirectories(filepath.Dir(m.layout.locate(n)))
 }
 
 // prepareChange precedes every change of what n refers to.
-func (m *Mirror) prepareChange(index uint64, n name, offset int64) {
-	m.recordName(index, n, offset)
+func (m *Mirror) prepareChange(n name, offset int64) {
+	m.recordName(n, offset)
 	for _, e := range m.exports {
 		e.preserve(n)
 	}
 }
 
-func (m *Mirror) changeBytes(index uint64, o *operation) (err error) {
+func (m *Mirror) changeBytes(o *operation) (err error) {
 	file := m.step.files[o.name]
 	if file == nil {
 		if file, err = m.fs.OpenFile(m.layout.locate(o.name), os.O_RDWR, 0); isAbsent(err) && !m.layout.isContent(o.name) {
@@ -141,7 +140,7 @@ func (m *Mirror) changeBytes(index uint64, o *operation) (err error) {
 		}
 		m.step.files[o.name] = file
 	}
-	m.step.addChange(change{index, o.name, o.offset})
+	m.step.addChange(o.name, o.offset)
 	switch o.kind {
 	case kindWrite:
 		_, err = file.WriteAt(o.data, o.offset)
@@ -241,15 +240,15 @@ func (m *Mirror) removeName(n name) error {
 }
 
 // copyName applies a rename or a link. If its source is absent, it has been applied or another program has taken the file.
-func (m *Mirror) copyName(index uint64, o *operation) error {
+func (m *Mirror) copyName(o *operation) error {
 	sourcePath, path := m.layout.locate(o.other), m.layout.locate(o.name)
 	source, err := m.fs.Lstat(sourcePath)
 	if err == nil && source.IsDir() {
 		m.abortExports()
 	}
-	m.prepareChange(index, o.name, offsetReplaced)
+	m.prepareChange(o.name, offsetReplaced)
 	if o.kind == kindRename {
-		m.prepareChange(index, o.other, offsetReplaced)
+		m.prepareChange(o.other, offsetRemoved)
 	}
 	if err != nil {
 		return err
@@ -257,18 +256,10 @@ func (m *Mirror) copyName(index uint64, o *operation) error {
 	if o.kind == kindRename {
 		return m.placeFile(m.step, sourcePath, o.name, source.Mode(), o.mayReplace)
 	}
-	// The leader has made its own link, and an import may have copied one that was not committed yet.
-	if occupant, err := m.fs.Lstat(path); err == nil && (vfs.IsSameFile(source, occupant) ||
-		m.layout.isContent(o.other) && occupant.Size() == source.Size() && occupant.ModTime().Equal(source.ModTime()) && m.haveSameBytes(sourcePath, path)) {
+	if occupant, err := m.fs.Lstat(path); err == nil && vfs.IsSameFile(source, occupant) {
 		return nil
 	}
 	return m.linkFile(m.step, sourcePath, o.name, source.Mode())
-}
-
-func (m *Mirror) haveSameBytes(firstPath, secondPath string) bool {
-	first, firstErr := hashPath(context.Background(), m.fs, firstPath)
-	second, secondErr := hashPath(context.Background(), m.fs, secondPath)
-	return firstErr == nil && secondErr == nil && bytes.Equal(first, second)
 }
 
 // linkFile replaces any file that n has.
@@ -287,12 +278,12 @@ func (m *Mirror) linkFile(s *step, sourcePath string, n name, mode fs.FileMode) 
 
 // applyDelivery renames the staged file of o. If that is absent, the rename has happened before a crash, and another
 // program may since have taken the file.
-func (m *Mirror) applyDelivery(index uint64, o *operation, tree vfs.Tree) error {
+func (m *Mirror) applyDelivery(o *operation, tree vfs.Tree) error {
 	stagedPath, path := m.layout.locateContent(o.content, stagedSuffix), m.layout.locate(o.name)
 	if o.mayReplace {
-		m.prepareChange(index, o.name, offsetReplaced)
+		m.prepareChange(o.name, offsetReplaced)
 	} else {
-		m.prepareChange(index, o.name, offsetCreated)
+		m.prepareChange(o.name, offsetCreated)
 	}
 	m.placeMutex.RLock() // Another delivery may have made the directory, and not synced it yet.
 	err := renameInTree(tree, stagedPath, path, o.mayReplace)
@@ -303,7 +294,7 @@ func (m *Mirror) applyDelivery(index uint64, o *operation, tree vfs.Tree) error 
 		return ignoreAbsent(err)
 	}
 	if occupant, err := m.fs.Lstat(path); err == nil && occupant.Mode().IsRegular() && occupant.Size() == o.offset && o.other != "" && !o.mayReplace {
-		m.prepareChange(index, o.other, offsetCreated)
+		m.prepareChange(o.other, offsetCreated)
 		if err := m.placeFile(m.step, path, o.other, o.mode, false); err != nil && !isRefusal(err) {
 			return err
 		}

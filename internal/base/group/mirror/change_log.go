@@ -16,7 +16,7 @@ var changeLogFormat = recordlog.Format{Name: "group changes", Version: 1}
 const (
 	recordChanges byte = iota + 1
 	recordCheckpoint
-	recordImported
+	recordPlacements
 )
 
 const (
@@ -26,12 +26,15 @@ const (
 	maxChangeLogBytes = 256 << 20
 )
 
-// copyNeed says why a member's directories are not those of its checkpoint.
+// copyNeed says what a member must copy, because its directories are not those of its checkpoint.
 type copyNeed uint8
 
 const (
 	needsNoCopy copyNeed = iota
+	// needsChanges is the names that have changed since the checkpoint.
 	needsChanges
+	// needsState adds the names outside the content areas. What other programs have taken stays absent.
+	needsState
 	needsEverything
 )
 
@@ -62,15 +65,17 @@ func readCheckpoint(d *wire.Decoder) checkpoint {
 
 // The offsets of the changes that are no writes.
 const (
-	offsetReplaced = -1 // or removed
+	offsetReplaced = -1
 	offsetCreated  = -2
+	offsetRemoved  = -3
 )
 
 // A change says that a command has changed a name, and for a write from which offset on.
 type change struct {
-	index  uint64
-	name   name
-	offset int64
+	index   uint64
+	command serial
+	name    name
+	offset  int64
 }
 
 // A changeLog has a member's checkpoint, and the changes that another member may have missed.
@@ -82,7 +87,7 @@ type changeLog struct {
 func encodeCheckpoint(c checkpoint) []byte { return appendCheckpoint([]byte{recordCheckpoint}, c) }
 
 func writeChangeLog(fileSystem vfs.FS, layout *Layout, c checkpoint) error {
-	if err := vfs.MkdirAllSynced(fileSystem, layout.getContentDirectory(), 0o700); err != nil {
+	if err := vfs.MkdirAllSynced(fileSystem, layout.Directory, 0o700); err != nil {
 		return err
 	}
 	return recordlog.Write(fileSystem, layout.getChangeLogPath(), changeLogFormat, func(appendRecord recordlog.AppendFunc) error {
@@ -118,8 +123,20 @@ func openChangeLog(fileSystem vfs.FS, layout *Layout) (*changeLog, checkpoint, e
 
 func encodeChanges(changes []change) []byte {
 	return wire.AppendList([]byte{recordChanges}, changes, func(b []byte, c change) []byte {
-		return wire.AppendVarint(wire.AppendBytes(wire.AppendUvarint(b, c.index), c.name), c.offset)
+		return wire.AppendVarint(wire.AppendBytes(appendSerial(wire.AppendUvarint(b, c.index), c.command), c.name), c.offset)
 	})
+}
+
+// decodeChanges returns none for a record of another type.
+func decodeChanges(record []byte) ([]change, error) {
+	d := wire.NewDecoder(record)
+	if d.ReadUint8() != recordChanges {
+		return nil, nil
+	}
+	changes := wire.ReadList(d, func(d *wire.Decoder) change {
+		return change{d.ReadUvarint(), readSerial(d), name(d.ReadString()), d.ReadVarint()}
+	})
+	return changes, d.Finish()
 }
 
 func (l *changeLog) saveStep(changes []change, c checkpoint) error {
@@ -134,21 +151,28 @@ func (l *changeLog) saveStep(changes []change, c checkpoint) error {
 	return l.records.Sync()
 }
 
-// saveImported durably records that a copy of the directories has placed the files with these keys.
-func (l *changeLog) saveImported(keys []uint64) error {
-	if _, err := l.records.Append(wire.AppendList([]byte{recordImported}, keys, wire.AppendUint64)); err != nil {
+// A placement says that an import is about to rename its temporary file number to the name with key, or with the key 0 that it is not.
+type placement struct{ number, key uint64 }
+
+func (l *changeLog) savePlacements(placements []placement) error {
+	if len(placements) == 0 {
+		return nil
+	}
+	if _, err := l.records.Append(wire.AppendList([]byte{recordPlacements}, placements, func(b []byte, p placement) []byte {
+		return wire.AppendUint64(wire.AppendUint64(b, p.number), p.key)
+	})); err != nil {
 		return err
 	}
 	return l.records.Sync()
 }
 
-// readImported returns the keys of saveImported since the last complete copy.
-func (l *changeLog) readImported() (map[uint64]bool, error) {
-	isImported := map[uint64]bool{}
-	return isImported, l.records.Scan(func(_ int64, record []byte) error {
-		if d := wire.NewDecoder(record); d.ReadUint8() == recordImported {
-			for _, key := range wire.ReadList(d, (*wire.Decoder).ReadUint64) {
-				isImported[key] = true
+// readPlacements returns the keys by their numbers, since the last complete import.
+func (l *changeLog) readPlacements() (map[uint64]uint64, error) {
+	keys := map[uint64]uint64{}
+	return keys, l.records.Scan(func(_ int64, record []byte) error {
+		if d := wire.NewDecoder(record); d.ReadUint8() == recordPlacements {
+			for _, p := range wire.ReadList(d, func(d *wire.Decoder) placement { return placement{d.ReadUint64(), d.ReadUint64()} }) {
+				keys[p.number] = p.key
 			}
 		}
 		return nil
@@ -158,20 +182,16 @@ func (l *changeLog) readImported() (map[uint64]bool, error) {
 // scanChanges visits, in order, the records that have a change after afterIndex.
 func (l *changeLog) scanChanges(afterIndex uint64, visit func(record []byte, changes []change) error) error {
 	return l.records.Scan(func(_ int64, record []byte) error {
-		d := wire.NewDecoder(record)
-		if d.ReadUint8() != recordChanges {
-			return nil
-		}
-		changes := wire.ReadList(d, func(d *wire.Decoder) change { return change{d.ReadUvarint(), name(d.ReadString()), d.ReadVarint()} })
-		if err := d.Finish(); err != nil || changes[len(changes)-1].index <= afterIndex {
+		changes, err := decodeChanges(record)
+		if err != nil || len(changes) == 0 || changes[len(changes)-1].index <= afterIndex {
 			return err
 		}
 		return visit(record, changes)
 	})
 }
 
-// compact drops the changes up to c.floorIndex.
-func (l *changeLog) compact(c checkpoint) error {
+// compact drops the changes up to c.floorIndex, and adds the records of later ones.
+func (l *changeLog) compact(c checkpoint, addedRecords ...[]byte) error {
 	err := l.records.Rewrite(func(appendRecord recordlog.AppendFunc) (err error) {
 		if c.floorIndex < c.index {
 			err = l.scanChanges(c.floorIndex, func(record []byte, _ []change) error {
@@ -179,8 +199,10 @@ func (l *changeLog) compact(c checkpoint) error {
 				return err
 			})
 		}
-		if err == nil {
-			_, err = appendRecord(encodeCheckpoint(c))
+		for _, record := range append(addedRecords, encodeCheckpoint(c)) {
+			if err == nil {
+				_, err = appendRecord(record)
+			}
 		}
 		return err
 	})

@@ -14,7 +14,7 @@ import (
 const (
 	// maxInlineBytes limits a command that has its operations in the log. Submissions share a command up to maxSharedBytes.
 	maxInlineBytes = 64 << 10
-	maxSharedBytes = 256 << 10
+	maxSharedBytes = 8 << 20
 	// operationOverheadBytes exceeds the encoding of an operation without its names and its data.
 	operationOverheadBytes = 128
 	// maxCommandCount commands are between their proposal and their application.
@@ -41,8 +41,8 @@ func countBytes(operations []*operation) (sizeBytes int) {
 // committer turns the submissions of a term into commands, in their order.
 type committer struct {
 	slots concurrency.Semaphore
-	// lastFinished is closed once the latest command has its results. Only the running goroutine accesses it.
-	lastFinished chan struct{}
+	// These are closed once the latest command is proposed, and has its results. Only the running goroutine accesses them.
+	lastProposed, lastFinished chan struct{}
 
 	mutex sync.Mutex
 	queue []*submission
@@ -52,9 +52,15 @@ type committer struct {
 	intentBytes int64
 }
 
+func newCommitter() *committer {
+	done := make(chan struct{})
+	close(done)
+	return &committer{slots: concurrency.NewSemaphore(maxCommandCount), lastProposed: done, lastFinished: done}
+}
+
 // enqueue does not wait for s.
 func (f *FS) enqueue(s *submission) {
-	c := &f.committer
+	c := f.committer
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.queue = append(c.queue, s); !c.isRunning {
@@ -72,22 +78,23 @@ func (f *FS) submit(operations ...*operation) error {
 }
 
 func (f *FS) runCommitter() {
-	for c := &f.committer; ; {
+	for c := f.committer; ; {
 		c.slots.Acquire()
 		batch, intentOffset := f.takeBatch()
 		if len(batch) == 0 {
 			c.slots.Release()
 			return
 		}
-		waitForCommand, previous, finished := f.proposeBatch(batch, intentOffset), c.lastFinished, make(chan struct{})
-		c.lastFinished = finished
+		id, previousProposed, previousFinished := f.allocateSerial(), c.lastProposed, c.lastFinished
+		proposed, finished := make(chan struct{}), make(chan struct{})
+		c.lastProposed, c.lastFinished = proposed, finished
 		f.commits.Go(func() {
 			defer c.slots.Release()
 			defer close(finished)
+			waitForCommand := f.proposeBatch(id, batch, intentOffset, previousProposed)
+			close(proposed)
 			refusals, err := waitForCommand()
-			if previous != nil {
-				<-previous
-			}
+			<-previousFinished
 			f.finishBatch(batch, refusals, err)
 		})
 	}
@@ -114,12 +121,12 @@ func (f *FS) finishBatch(batch []*submission, refusals []error, err error) {
 
 // takeBatch returns the first submissions that a crash may repeat together. It clears isRunning if there are none.
 func (f *FS) takeBatch() (batch []*submission, intentOffset int64) {
-	c, touched, sizeBytes := &f.committer, touchSet{}, 0
+	c, touched, sizeBytes := f.committer, touchSet{}, 0
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	intentOffset = c.intentBytes
 	for _, s := range c.queue {
-		sizeBytes += countBytes(s.operations)
+		sizeBytes += countBytes(s.operations) + int(countBlobBytes(s.operations))
 		if len(batch) > 0 && (sizeBytes > maxSharedBytes ||
 			slices.ContainsFunc(s.operations, func(o *operation) bool { return touched.conflictsWith(f.layout, o) })) {
 			break
@@ -133,14 +140,15 @@ func (f *FS) takeBatch() (batch []*submission, intentOffset int64) {
 	return batch, intentOffset
 }
 
-// proposeBatch returns the function that waits for the result.
-func (f *FS) proposeBatch(batch []*submission, intentOffset int64) func() ([]error, error) {
+// proposeBatch saves its content at once, and proposes after previousProposed. It returns the function that waits for the result.
+func (f *FS) proposeBatch(id serial, batch []*submission, intentOffset int64, previousProposed <-chan struct{}) func() ([]error, error) {
 	var operations []*operation
 	var intents []byte
 	for _, s := range batch {
 		operations, intents = append(operations, s.operations...), append(intents, s.intent...)
 	}
 	if len(operations) == 0 {
+		<-previousProposed
 		return func() ([]error, error) { return nil, nil }
 	}
 	if intentName := f.layout.findName(f.layout.IntentPath); len(intents) > 0 && intentOffset == 0 {
@@ -148,20 +156,24 @@ func (f *FS) proposeBatch(batch []*submission, intentOffset int64) func() ([]err
 	} else if len(intents) > 0 {
 		operations = append(operations, &operation{kind: kindWrite, name: intentName, offset: intentOffset, data: intents})
 	}
-	c := command{kind: commandInline, id: f.allocateSerial(), body: wire.AppendList(make([]byte, 0, countBytes(operations)), operations, appendOperation)}
+	c := command{kind: commandInline, id: id, body: wire.AppendList(make([]byte, 0, countBytes(operations)), operations, appendOperation)}
 	err := f.checkTerm()
 	if err == nil && (len(c.body) > maxInlineBytes || slices.ContainsFunc(operations, func(o *operation) bool { return o.content != serial{} })) {
-		if err = f.mirror.saveSegment(c.id, c.body, operations); err == nil {
-			c = describeSegment(c.id, c.body)
-		}
+		err, c = f.mirror.saveSegment(id, c.body, operations, true), describeSegment(id, c.body, operations)
 	}
-	if err != nil {
+	<-previousProposed
+	if err = cmp.Or(err, f.checkTerm()); err != nil {
+		f.endTerm(err) // No later command may be committed without this one.
 		f.mirror.removeStaged(f.layout.listStaged(operations))
-	} else if err = f.mirror.syncSegment(c.id); err == nil {
-		return f.proposeCommand(c, operations)
+		return func() ([]error, error) { return nil, err }
 	}
-	f.endTerm(err) // No later command may be committed without this one.
-	return func() ([]error, error) { return nil, err }
+	waitForCommand := f.proposeCommand(c, operations)
+	return func() ([]error, error) {
+		if c.kind == commandSegment {
+			_ = f.mirror.stageSegment(c) // It overlaps the commit, and the command's turn repeats it.
+		}
+		return waitForCommand()
+	}
 }
 
 // A waiter is the leader that has proposed a command.

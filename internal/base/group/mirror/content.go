@@ -10,23 +10,12 @@ import (
 	"io"
 	"os"
 	"slices"
-	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"courier/internal/base/group"
 	"courier/internal/format/wire"
 	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
 )
-
-// A member has the content of a command once its segment has its final name. The staged files and the blobs of the
-// segment are durable by then, so a staged file that is absent later has been delivered.
-
-// stagerCount goroutines stage the files of a segment. Each has up to filesPerStager open, which share their fsyncs.
-const stagerCount = 4
-
-var filesPerStager = min(vfs.GetDescriptorShare(128), 256)
 
 var (
 	// errReleased reports content that the other members no longer keep.
@@ -51,17 +40,16 @@ func (m *Mirror) FetchContent(ctx context.Context, description []byte) error {
 	if err != nil {
 		return err
 	} else if c.kind == commandBarrier {
-		return m.fetchAhead(ctx, blob{c.id, c.sizeBytes, c.body}, rankLeaderFirst)
+		return m.fetchAhead(ctx, blob{c.id, c.blobBytes, c.body}, rankLeaderFirst)
 	}
-	return m.stageSegment(ctx, c, 0)
+	return m.fetchSegment(ctx, c)
 }
 
-// GetCopyAheadBytes returns 0 unless description is that of a large file, for which no other command waits.
-func GetCopyAheadBytes(description []byte) int64 {
-	if c, err := decodeCommand(description); err == nil && c.kind == commandBarrier {
-		return c.sizeBytes
-	}
-	return 0
+// MeasureContent returns the size of the content of a [group.ContentRequest]. isCopiedAhead reports that it is one large
+// file, for which no other command waits.
+func MeasureContent(description []byte) (sizeBytes int64, isCopiedAhead bool) {
+	c, _ := decodeCommand(description) // The fetch reports any error.
+	return c.sizeBytes + c.blobBytes, c.kind == commandBarrier
 }
 
 // ReportDamage tells the leader that [Mirror.FetchContent] has failed with [ErrDamagedContent].
@@ -76,7 +64,7 @@ func (m *Mirror) verifyContent(ctx context.Context, description []byte) error {
 	if err != nil {
 		return err
 	}
-	blobs, isIntact := []blob{{c.id, c.sizeBytes, c.body}}, true
+	blobs, isIntact := []blob{{c.id, c.blobBytes, c.body}}, true
 	if c.kind == commandSegment {
 		encoded, _ := m.readSegment(c.id)
 		operations, _ := m.layout.decodeOperations(encoded)
@@ -99,126 +87,6 @@ func (m *Mirror) verifyContent(ctx context.Context, description []byte) error {
 	return nil
 }
 
-// loadSegment returns the operations of a command, whose content the member then has.
-func (m *Mirror) loadSegment(ctx context.Context, c command, index uint64) ([]*operation, error) {
-	if err := m.stageSegment(ctx, c, index); err != nil {
-		return nil, err
-	}
-	encoded, err := m.readSegment(c.id)
-	if isAbsent(err) || vfs.IsUnreadable(err) || err == nil && !c.describesSegment(encoded) {
-		return nil, fmt.Errorf("%w: segment %s is damaged", errReleased, c.id) // Staging it again could repeat a delivery.
-	} else if err != nil {
-		return nil, err
-	}
-	return m.layout.decodeOperations(encoded)
-}
-
-func (m *Mirror) readSegment(id serial) ([]byte, error) {
-	file, err := m.fs.OpenFile(m.layout.locateContent(id, segmentSuffix), os.O_RDONLY, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	sizeBytes, err := file.Size()
-	if err != nil {
-		return nil, err
-	}
-	encoded := make([]byte, sizeBytes)
-	_, err = io.ReadFull(io.NewSectionReader(file, 0, sizeBytes), encoded)
-	return encoded, err
-}
-
-func describeSegment(id serial, encoded []byte) command {
-	return command{commandSegment, id, int64(len(encoded)), wire.AppendUint64(nil, xxhash.Sum64(encoded))}
-}
-
-func (c *command) describesSegment(encoded []byte) bool {
-	return bytes.Equal(describeSegment(c.id, encoded).body, c.body)
-}
-
-// stageSegment does nothing if the member has the content of c, or has applied c. index is 0 before the commit.
-func (m *Mirror) stageSegment(ctx context.Context, c command, index uint64) error {
-	_, err, _ := m.fetches.Do(c.id.String(), func() (any, error) {
-		m.mutex.Lock()
-		isNeeded := m.contents.segments[c.id] == nil && c.id.isAfter(m.durable.last)
-		m.mutex.Unlock()
-		if isNeeded {
-			if err := m.fetchSegment(ctx, c); err != nil {
-				return nil, err
-			}
-		}
-		return nil, m.syncSegment(c.id)
-	})
-	if missing, isMissing := errors.AsType[missingContent](err); isMissing && index > 0 && missing.completeIndex >= index {
-		return errReleased
-	}
-	return err
-}
-
-func (m *Mirror) fetchSegment(ctx context.Context, c command) error {
-	encoded := make([]byte, c.sizeBytes)
-	if err := m.fetchFiles(ctx, []serial{c.id}, segmentSuffix, rankLeaderFirst, func(_ int, source io.Reader) error {
-		if _, err := io.ReadFull(source, encoded); err != nil || c.describesSegment(encoded) {
-			return err
-		}
-		return ErrDamagedContent
-	}); err != nil {
-		return err
-	}
-	operations, err := m.layout.decodeOperations(encoded)
-	if err != nil {
-		return err
-	}
-	defer m.holdBlobs(operations...)()
-	var tasks []func() error
-	var blobs, packed []*operation
-	for _, o := range operations {
-		switch {
-		case o.isCopiedAhead:
-			tasks = append(tasks, func() error { return m.stageCopiedBlob(ctx, o) })
-		case o.hasBlob():
-			blobs = append(blobs, o)
-		case m.layout.isDelivery(o):
-			packed = append(packed, o)
-		}
-	}
-	for run := range slices.Chunk(blobs, min(max(len(blobs)/stagerCount, 1), filesPerStager)) {
-		tasks = append(tasks, func() error { return m.stageBlobs(ctx, run) })
-	}
-	for run := range slices.Chunk(packed, filesPerStager) {
-		tasks = append(tasks, func() error { return m.stagePacked(run) })
-	}
-	err = cmp.Or(concurrency.RunEach(stagerCount, tasks, func(task func() error) error { return task() })...)
-	if err == nil {
-		err = m.saveSegment(c.id, encoded, operations)
-	}
-	if err != nil {
-		m.removeStaged(m.layout.listStaged(operations))
-	}
-	return err
-}
-
-// stagePacked writes all files before it syncs any, so that they share the commits of the file system's journal.
-func (m *Mirror) stagePacked(operations []*operation) (err error) {
-	files := make([]vfs.File, len(operations))
-	for index := 0; index < len(operations) && err == nil; index++ {
-		o := operations[index]
-		files[index], err = m.writeFile(m.layout.locateContent(o.content, stagedSuffix), bytes.NewReader(o.data), int64(len(o.data)), o.mode, o.modTime)
-	}
-	return cmp.Or(syncAndClose(files), err)
-}
-
-// stageBlobs keeps the blobs that it has got, also after an error.
-func (m *Mirror) stageBlobs(ctx context.Context, operations []*operation) error {
-	err := m.fetchBlobs(ctx, operations, rankLeaderFirst)
-	for _, o := range operations {
-		if err == nil && m.layout.isDelivery(o) {
-			err = m.linkOrCopy(m.layout.locateContent(o.content, blobSuffix), m.layout.locateContent(o.content, stagedSuffix))
-		}
-	}
-	return err
-}
-
 // syncAndClose skips nil.
 func syncAndClose(files []vfs.File) error {
 	files = slices.DeleteFunc(slices.Clone(files), func(file vfs.File) bool { return file == nil })
@@ -226,21 +94,6 @@ func syncAndClose(files []vfs.File) error {
 		_ = file.StartWriteback(0, 0) // The fsync reports any error.
 	}
 	return cmp.Or(concurrency.RunEach(vfs.MaxConcurrentSyncs, files, func(file vfs.File) error { return errors.Join(file.Sync(), file.Close()) })...)
-}
-
-func (m *Mirror) stageCopiedBlob(ctx context.Context, o *operation) error {
-	if err := m.fetchAhead(ctx, o.getBlob(), rankFollowersFirst); err != nil {
-		return err
-	}
-	path := m.layout.locateContent(o.content, blobSuffix)
-	file, err := m.fs.OpenFile(path, os.O_RDONLY, 0)
-	if err != nil {
-		return err
-	}
-	if err := cmp.Or(m.setAttributes(path, o.mode, o.modTime), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return m.stageBlobs(ctx, []*operation{o})
 }
 
 // linkOrCopy gives the file at sourcePath a second name, or a synced copy on a file system without hard links.
@@ -315,7 +168,7 @@ type peerRank func(Peer) bool
 
 func rankLeaderFirst(p Peer) bool { return p.IsLeader }
 
-// rankFollowersFirst spares the leader's network, for a blob that a majority has.
+// rankFollowersFirst spares the leader's network, for content that a majority has.
 func rankFollowersFirst(p Peer) bool { return !p.IsLeader && p.IsResponsive }
 
 // fetchFiles asks the peers for files of their content directories, until receive has succeeded for each
@@ -372,36 +225,6 @@ func compareBools(a, b bool) int {
 		return 1
 	}
 	return -1
-}
-
-// saveSegment requires the staged files and the blobs of operations to be synced. Without an error the member has the
-// segment, and it is durable after syncSegment.
-func (m *Mirror) saveSegment(id serial, encoded []byte, operations []*operation) error {
-	path, directory := m.layout.locateContent(id, segmentSuffix), m.layout.getContentDirectory()
-	file, err := m.writeFile(path+vfs.TemporarySuffix, bytes.NewReader(encoded), int64(len(encoded)), 0o600, time.Time{})
-	if err != nil {
-		return err
-	}
-	if err = errors.Join(runConcurrently(file.Sync, func() error { return m.fs.SyncDirectory(directory) }), file.Close()); err == nil {
-		err = m.fs.Rename(path+vfs.TemporarySuffix, path)
-	}
-	if err != nil {
-		return errors.Join(err, m.fs.Remove(path+vfs.TemporarySuffix))
-	}
-	m.addSegment(id, int64(len(encoded)), operations)
-	return nil
-}
-
-func (m *Mirror) syncSegment(id serial) error {
-	m.mutex.Lock()
-	s := m.contents.segments[id]
-	m.mutex.Unlock()
-	if s == nil || s.isDurable.Load() {
-		return nil
-	}
-	err := m.fs.SyncDirectory(m.layout.getContentDirectory())
-	s.isDurable.Store(err == nil)
-	return err
 }
 
 func (m *Mirror) serveContent(d *wire.Decoder, w *responseWriter) error {

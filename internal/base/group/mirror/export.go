@@ -29,15 +29,21 @@ const maxExportDelay = 2 * time.Second
 type export struct {
 	*Mirror
 	id uint64
-	// changes has the last command and the lowest offset of each changed name, or offsetCreated if that was its first change. It is
-	// nil if they are unknown. Only those names are exported, unless isEverything is set.
-	changes      map[name]change
-	isEverything bool
-	abort        context.CancelFunc
+	// changes has the names that have changed since the receiver's checkpoint, as far as they are known. need says which others are exported.
+	changes map[name]mergedChange
+	need    copyNeed
+	abort   context.CancelFunc
 
 	preservedMutex sync.RWMutex // held for reading while a name is looked up
 	preserved      map[name]map[string]*preservedName
 	linkCount      uint64
+}
+
+// A mergedChange has the last command of a name and its lowest offset, or offsetCreated if that was its first change.
+type mergedChange struct {
+	command   serial
+	offset    int64
+	isRemoved bool
 }
 
 // A preservedName is what a name referred to before its first change. A file has a link, or is open if it is on another disk.
@@ -50,7 +56,9 @@ type preservedName struct {
 type entryKind uint8
 
 const (
-	entryAbsent entryKind = iota
+	// entryRemoved is a name that a command has removed, and entryTaken one that another program has.
+	entryRemoved entryKind = iota
+	entryTaken
 	entryDirectory
 	entryFile
 )
@@ -64,20 +72,20 @@ type entry struct {
 	modTime           time.Time
 	// linked, unless empty, is a name outside the content areas that refers to the same file.
 	linked name
-	// index is the last command that has changed the name, or 0 if that is unknown.
-	index uint64
+	// command is the last that has changed the name, or zero if that is unknown.
+	command serial
 }
 
 func (e *entry) encode() []byte {
 	b := wire.AppendSize(wire.AppendVarint(wire.AppendBytes([]byte{byte(e.kind)}, e.name), e.offset), e.sizeBytes)
-	return wire.AppendUvarint(wire.AppendBytes(wire.AppendTime(wire.AppendUvarint(b, e.mode), e.modTime), e.linked), e.index)
+	return appendSerial(wire.AppendBytes(wire.AppendTime(wire.AppendUvarint(b, e.mode), e.modTime), e.linked), e.command)
 }
 
 func (l *Layout) decodeEntry(record []byte) (*entry, error) {
 	d := wire.NewDecoder(record)
 	e := &entry{
 		entryKind(d.ReadBounded(uint64(entryFile))), l.readName(d), d.ReadVarint(), d.ReadSize(), fs.FileMode(d.ReadBounded(uint64(fs.ModePerm))), d.ReadTime(),
-		name(d.ReadString()), d.ReadUvarint(),
+		name(d.ReadString()), readSerial(d),
 	}
 	if e.linked != "" && l.findArea(e.linked) == nil {
 		d.Failf("%q is in no replicated directory", e.linked)
@@ -85,15 +93,16 @@ func (l *Layout) decodeEntry(record []byte) (*entry, error) {
 	return e, d.Finish()
 }
 
-// serveExport writes the export's ID and checkpoint, its entries and an empty record. The export lasts until ctx ends.
+// serveExport writes the export's ID and checkpoint, and then the records of its change log and its entries, each followed by an
+// empty record. The export lasts until ctx ends.
 func (m *Mirror) serveExport(ctx context.Context, d *wire.Decoder, w *responseWriter) error {
-	afterIndex, minIndex, isEverything := d.ReadUvarint(), d.ReadUvarint(), d.ReadBool()
+	afterIndex, minIndex, need := d.ReadUvarint(), d.ReadUvarint(), copyNeed(d.ReadBounded(uint64(needsEverything)))
 	if err := d.Finish(); err != nil {
 		return err
 	}
 	ctx, abort := context.WithCancel(ctx)
 	defer abort()
-	e := &export{Mirror: m, id: rand.Uint64(), isEverything: isEverything, abort: abort, preserved: map[name]map[string]*preservedName{}}
+	e := &export{Mirror: m, id: rand.Uint64(), need: need, abort: abort, preserved: map[name]map[string]*preservedName{}}
 	for end := time.Now().Add(maxExportDelay); m.GetProgress().DurableIndex < minIndex && time.Now().Before(end) && ctx.Err() == nil; {
 		time.Sleep(checkpointInterval / 10)
 	}
@@ -102,13 +111,14 @@ func (m *Mirror) serveExport(ctx context.Context, d *wire.Decoder, w *responseWr
 		return err
 	}
 	defer e.finish()
-	if afterIndex >= max(c.floorIndex, FirstIndex) {
-		if err := e.readChanges(afterIndex, c.index); err != nil {
+	records, err := e.readChanges(afterIndex, &c)
+	if err != nil {
+		return err
+	}
+	for _, record := range slices.Concat([][]byte{appendCheckpoint(wire.AppendUint64(nil, e.id), c)}, records, [][]byte{nil}) {
+		if err := w.writeRecord(record); err != nil {
 			return err
 		}
-	}
-	if err := w.writeRecord(wire.AppendBool(appendCheckpoint(wire.AppendUint64(nil, e.id), c), e.changes != nil)); err != nil {
-		return err
 	}
 	err = e.listEntries(ctx, func(next *entry) error { return cmp.Or(ctx.Err(), w.writeRecord(next.encode())) })
 	if err != nil {
@@ -161,26 +171,31 @@ func (m *Mirror) abortExports() {
 	clear(m.exports)
 }
 
-// readChanges leaves e.changes nil if the change log has dropped some of them meanwhile.
-func (e *export) readChanges(afterIndex, lastIndex uint64) error {
-	merged := map[name]change{}
-	err := e.Mirror.changes.scanChanges(afterIndex, func(_ []byte, changes []change) error {
-		for _, c := range changes {
-			if earlier, isKnown := merged[c.name]; isKnown {
-				c.offset = min(earlier.offset, max(c.offset, offsetReplaced))
+// readChanges returns the records of the changes after afterIndex up to c, whose floor it updates. With 0 the receiver
+// may have any later file, so no name counts as changed.
+func (e *export) readChanges(afterIndex uint64, c *checkpoint) (records [][]byte, err error) {
+	e.changes = map[name]mergedChange{}
+	err = e.Mirror.changes.scanChanges(max(afterIndex, c.floorIndex), func(_ []byte, changes []change) error {
+		if changes = slices.DeleteFunc(changes, func(next change) bool { return next.index <= afterIndex || next.index > c.index }); len(changes) > 0 {
+			records = append(records, encodeChanges(changes))
+		}
+		for _, next := range changes {
+			merged := mergedChange{next.command, max(next.offset, offsetReplaced), next.offset == offsetRemoved}
+			if earlier, isKnown := e.changes[next.name]; isKnown {
+				merged.offset = min(earlier.offset, merged.offset)
+			} else if next.offset == offsetCreated {
+				merged.offset = offsetCreated
 			}
-			if c.index > afterIndex && c.index <= lastIndex {
-				merged[c.name] = c
+			if afterIndex > 0 {
+				e.changes[next.name] = merged
 			}
 		}
 		return nil
 	})
 	e.applyMutex.Lock()
 	defer e.applyMutex.Unlock()
-	if e.getCheckpoint().floorIndex <= afterIndex {
-		e.changes = merged
-	}
-	return err
+	c.floorIndex = min(e.getCheckpoint().floorIndex, c.index) // The change log may have dropped some meanwhile.
+	return records, err
 }
 
 func (e *export) findPreserved(n name) *preservedName {
@@ -282,8 +297,11 @@ func (e *export) listEntries(ctx context.Context, visit func(*entry) error) erro
 	targetsByInode := map[uint64]linkTarget{}
 	describe := func(n name, info fs.FileInfo) *entry {
 		next := &entry{kind: entryFile, name: n, offset: offsetCreated, sizeBytes: info.Size(), mode: info.Mode().Perm(), modTime: info.ModTime()}
-		if c, isChanged := e.changes[n]; isChanged {
-			next.offset, next.index = c.offset, c.index
+		c, isChanged := e.changes[n]
+		if next.command = c.command; isChanged && e.need == needsState {
+			next.offset = min(c.offset, 0)
+		} else if isChanged && e.need == needsChanges {
+			next.offset = c.offset
 		}
 		if target := targetsByInode[vfs.GetStamp(info).Inode]; info.IsDir() {
 			next.kind = entryDirectory
@@ -298,22 +316,27 @@ func (e *export) listEntries(ctx context.Context, visit func(*entry) error) erro
 		if info, err := e.lookUp(n); err != nil {
 			return err
 		} else if !isExported(info) {
-			if err := visit(&entry{kind: entryAbsent, name: n}); err != nil {
+			absent := &entry{kind: entryTaken, name: n, command: e.changes[n].command}
+			if e.changes[n].isRemoved || !e.layout.isContent(n) {
+				absent.kind = entryRemoved
+			}
+			if err := visit(absent); err != nil {
 				return err
 			}
 		}
 	}
 	for _, area := range e.layout.Areas {
+		isWhole := e.need == needsEverything || e.need == needsState && !area.IsContent
 		visitName := func(n name, info fs.FileInfo) error {
 			if !area.IsContent && info.Mode().IsRegular() && vfs.MayHaveOtherNames(info) {
 				targetsByInode[vfs.GetStamp(info).Inode] = linkTarget{info, n}
 			}
-			if _, isChanged := e.changes[n]; isExported(info) && (isChanged || e.isEverything) {
+			if _, isChanged := e.changes[n]; isExported(info) && (isChanged || isWhole) {
 				return visit(describe(n, info))
 			}
 			return ctx.Err()
 		}
-		if e.isEverything || !area.IsContent {
+		if isWhole || !area.IsContent {
 			if err := e.walk(name(area.Name), visitName); err != nil {
 				return err
 			}

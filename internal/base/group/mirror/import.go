@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -15,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/base/group"
@@ -34,22 +34,25 @@ var errLacksChanges = errors.New("its change log does not reach back far enough"
 // An importRun copies one export, and supplements it from others.
 type importRun struct {
 	*Mirror
-	firstSource, from          group.MemberID
-	exportID                   uint64
-	isEverything, isSupplement bool
+	firstSource, from group.MemberID
+	exportID          uint64
+	need              copyNeed
+	isSupplement      bool
 	// digests is nil while the files of the content areas are not checked.
 	digests digestSet
 	// supplied has the hashName of each name that the first source has in a content area.
 	supplied  map[uint64]bool
 	heldMutex sync.Mutex
-	held      map[name]heldFile
-	// listed has the names outside the content areas, if everything is copied.
+	held      map[name]receivedFile
+	// listed has the names outside the content areas, if all of them are copied.
 	listed map[name]bool
-	// wasImported has the keys of the files that an interrupted copy has placed. Another program may have taken them since.
+	// wasImported has the keys of the files that an interrupted copy or step has placed. Another program may have taken them since.
 	wasImported map[uint64]bool
+	// isOwnName has the names of those files, whose occupants are therefore the group's.
+	isOwnName map[name]bool
 	// changed has the directories to sync.
-	changed               *step
-	tempCount, totalBytes atomic.Int64
+	changed    *step
+	totalBytes atomic.Int64
 }
 
 // importState replaces the state by that of a peer which has at least the command minIndex. It prefers a follower, which
@@ -64,6 +67,9 @@ func (m *Mirror) importState(ctx context.Context, need copyNeed, minIndex uint64
 	if len(peers) == 0 {
 		return errNoSource
 	}
+	for _, peer := range peers { // A member that has lost its log may have applied anything that they have.
+		minIndex = max(minIndex, peer.CompleteIndex)
+	}
 	slices.SortStableFunc(peers, func(a, b Peer) int { return compareBools(a.IsLeader, b.IsLeader) })
 	if err := m.saveNeed(need, 0); err != nil {
 		return err
@@ -71,7 +77,7 @@ func (m *Mirror) importState(ctx context.Context, need copyNeed, minIndex uint64
 	// Only the changes say what has been removed, so a peer that has them is worth waiting for.
 	var lacksChanges []Peer
 	for _, peer := range peers {
-		err := m.importFrom(ctx, peer.ID, minIndex, m.getCheckpoint().need == needsEverything)
+		err := m.importFrom(ctx, peer.ID, minIndex)
 		if errors.Is(err, errLacksChanges) {
 			lacksChanges = append(lacksChanges, peer)
 		} else if !errors.Is(err, errNoSource) {
@@ -85,55 +91,66 @@ func (m *Mirror) importState(ctx context.Context, need copyNeed, minIndex uint64
 	return m.saveNeed(needsEverything, 0)
 }
 
+// An exportHeader precedes the entries of an export.
+type exportHeader struct {
+	checkpoint
+	// changeRecords are those of the change log after the requested index or floorIndex, whichever is higher.
+	changeRecords [][]byte
+}
+
 // useExport makes from the source of copyEntries while use runs.
-func (r *importRun) useExport(ctx context.Context, from group.MemberID, afterIndex, minIndex uint64, use func(entries *response, c checkpoint) error) error {
-	request := wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint([]byte{requestExport}, afterIndex), minIndex), r.isEverything)
+func (r *importRun) useExport(ctx context.Context, from group.MemberID, afterIndex, minIndex uint64, use func(entries *response, header exportHeader) error) error {
+	request := append(wire.AppendUvarint(wire.AppendUvarint([]byte{requestExport}, afterIndex), minIndex), byte(r.need))
 	return r.useResponse(ctx, from, request, func(entries *response) error {
 		d := wire.NewDecoder(entries.readRecord())
-		exportID, c, hasChanges := d.ReadUint64(), readCheckpoint(d), d.ReadBool()
+		exportID, header := d.ReadUint64(), exportHeader{checkpoint: readCheckpoint(d)}
 		if err := d.Finish(); err != nil {
 			return err
-		} else if !hasChanges && (afterIndex > 0 || !r.isEverything) {
+		} else if afterIndex < header.floorIndex && (r.need < needsEverything || r.isSupplement) {
 			return errLacksChanges
 		}
-		r.from, r.exportID = from, exportID
-		return use(entries, c)
+		for record := entries.readRecord(); len(record) > 0; record = entries.readRecord() {
+			header.changeRecords = append(header.changeRecords, record)
+		}
+		if r.from, r.exportID = from, exportID; entries.err != nil {
+			return entries.err
+		}
+		return use(entries, header)
 	})
 }
 
-func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex uint64, isEverything bool) error {
-	var afterIndex uint64
-	if !isEverything {
-		afterIndex = m.getCheckpoint().index
-	}
+func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex uint64) error {
+	own := m.getCheckpoint()
+	afterIndex := own.index
 	run, startTime := &importRun{
-		Mirror: m, firstSource: from, isEverything: isEverything, listed: map[name]bool{}, supplied: map[uint64]bool{}, held: map[name]heldFile{}, changed: newStep(),
+		Mirror: m, firstSource: from, need: own.need, listed: map[name]bool{}, isOwnName: map[name]bool{}, supplied: map[uint64]bool{}, held: map[name]receivedFile{}, changed: newStep(),
 	}, time.Now()
-	defer run.removeHeld()
-	var imported checkpoint
-	var err error
-	if run.wasImported, err = m.changes.readImported(); err != nil {
+	defer func() { run.removeTemporary(slices.Collect(maps.Values(run.held))...) }() // after a failure
+	var imported exportHeader
+	if err := run.loadPlaced(); err != nil {
 		return err
 	}
-	err = run.useExport(ctx, from, afterIndex, minIndex, func(entries *response, c checkpoint) error {
-		imported = c
-		m.options.Logger.Info("this member copies the files of another", "after_command", afterIndex, "command", imported.index, "is_everything", isEverything)
+	err := run.useExport(ctx, from, afterIndex, minIndex, func(entries *response, header exportHeader) error {
+		if imported = header; m.options.OnApply != nil {
+			m.options.OnApply(imported.index, true)
+		}
+		m.options.Logger.Info("this member copies the files of another", "after_command", afterIndex, "command", imported.index, "is_everything", run.need == needsEverything)
 		m.mutex.Lock()
 		m.copiedCount = 0
 		m.mutex.Unlock()
-		if err := m.saveNeed(needsChanges, imported.index); err != nil {
+		if err := cmp.Or(run.noteOwnNames(header.changeRecords), m.saveNeed(needsChanges, imported.index)); err != nil {
 			return err
 		}
 		return run.copyEntries(ctx, entries, run.noteEntry)
 	})
 	if err == nil {
-		err = run.supplementContent(ctx, afterIndex, imported.index)
+		err = run.supplementContent(ctx, afterIndex, imported.checkpoint)
 	}
 	if err != nil {
 		return err
 	}
 	for _, area := range m.layout.Areas {
-		if run.isEverything && !area.IsContent {
+		if run.need >= needsState && !area.IsContent {
 			err = cmp.Or(err, run.removeUnlisted(name(area.Name)))
 		}
 	}
@@ -142,20 +159,22 @@ func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex u
 	}
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
-	imported.floorIndex, imported.isImported = imported.index, true
-	if err := m.changes.compact(imported); err != nil {
+	if imported.isImported = true; imported.floorIndex <= afterIndex { // The two change logs join.
+		imported.floorIndex = own.floorIndex
+	}
+	if err := m.changes.compact(imported.checkpoint, imported.changeRecords...); err != nil {
 		return err
 	}
-	m.setCheckpoint(imported)
+	m.setCheckpoint(imported.checkpoint)
 	m.options.Logger.Info("this member has copied the files of another", "bytes", run.totalBytes.Load(), "duration_ms", time.Since(startTime).Milliseconds())
 	return nil
 }
 
 // noteEntry selects every entry of the first source.
 func (r *importRun) noteEntry(e *entry) bool {
-	if r.layout.isContent(e.name) && e.kind != entryAbsent {
+	if r.layout.isContent(e.name) && e.kind != entryTaken {
 		r.supplied[hashName(e.name)] = true
-	} else if r.isEverything {
+	} else if r.need >= needsState && e.kind >= entryDirectory {
 		r.listed[e.name] = true
 	}
 	return true
@@ -167,7 +186,7 @@ func (r *importRun) copyEntries(ctx context.Context, entries *response, isSelect
 	var batch, links []*entry
 	var batchBytes int64
 	var copies sync.WaitGroup
-	needsDigests := r.isEverything && !r.isSupplement
+	needsDigests := r.need == needsEverything && !r.isSupplement
 	startBatch := func() {
 		if started := batch; len(started) > 0 {
 			copies.Add(1)
@@ -192,11 +211,13 @@ func (r *importRun) copyEntries(ctx context.Context, entries *response, isSelect
 		}
 		switch {
 		case !isSelected(e):
+		case e.kind == entryTaken && (r.need == needsEverything || r.wasImported[e.computeKey()]): // It may have the only copy of that version.
 		case e.kind != entryFile:
 			err = r.copyOtherEntry(e)
 		case e.linked != "":
 			links = append(links, e)
 		case r.isImported(e):
+			r.changed.addDirectories(filepath.Dir(r.layout.locate(e.name))) // A killed process may not have synced it.
 			r.countCopied(1)
 		default:
 			batch, batchBytes = append(batch, e), batchBytes+e.sizeBytes-max(e.offset, 0)
@@ -217,20 +238,6 @@ func (r *importRun) copyEntries(ctx context.Context, entries *response, isSelect
 		}
 	}
 	return nil
-}
-
-func (e *entry) computeKey() uint64 {
-	return xxhash.Sum64(wire.AppendUvarint(wire.AppendTime(wire.AppendSize([]byte(e.name), e.sizeBytes), e.modTime), e.index))
-}
-
-func (r *importRun) isImported(e *entry) bool {
-	return r.layout.isContent(e.name) && r.wasImported[e.computeKey()] && (e.index > 0 || r.isTaken(e))
-}
-
-// isTaken lets a copy of everything, which knows no commands, still compare the bytes of the files that it has placed.
-func (r *importRun) isTaken(e *entry) bool {
-	info, err := r.statName(e.name)
-	return info == nil && err == nil
 }
 
 func (r *importRun) countCopied(count int) {
@@ -273,8 +280,10 @@ func (r *importRun) planRequest(ctx context.Context, e *entry) fileRequest {
 	case info == nil || !info.Mode().IsRegular():
 	case e.offset > 0 && info.Size() >= e.offset && !r.layout.isContent(e.name):
 		request.offset = e.offset
+	case r.need == needsState && e.command == serial{} && info.Size() == e.sizeBytes: // It keeps its links in the content areas.
+		request.digest, _ = hashPath(ctx, r.fs, r.layout.locate(e.name))
 	// Among the changes, a file of another time is an earlier version, which may have a link in another area.
-	case r.layout.isContent(e.name) && info.Size() == e.sizeBytes && (r.isEverything || info.ModTime().Equal(e.modTime)):
+	case r.layout.isContent(e.name) && info.Size() == e.sizeBytes && (r.need == needsEverything || info.ModTime().Equal(e.modTime)):
 		request.digest, _ = hashPath(ctx, r.fs, r.layout.locate(e.name)) // An unreadable file is replaced.
 	}
 	return request
@@ -288,50 +297,33 @@ func (r *importRun) copyFiles(ctx context.Context, entries []*entry) error {
 	encoded := wire.AppendList(wire.AppendUint64([]byte{requestExportedFiles}, r.exportID), requests, func(b []byte, request fileRequest) []byte {
 		return wire.AppendBytes(wire.AppendSize(wire.AppendBytes(b, request.name), request.offset), request.digest)
 	})
-	files, temporaryPaths := make([]vfs.File, len(entries)), make([]string, len(entries))
-	isRecorded := make([]bool, len(entries))
+	files, received := make([]vfs.File, len(entries)), make([]receivedFile, len(entries))
 	err := r.useResponse(ctx, r.from, encoded, func(source *response) (err error) {
 		for index := 0; index < len(entries) && err == nil; index++ {
 			isChecked, digest, observer := r.digests != nil && r.layout.isContent(entries[index].name), sha256.New(), io.Discard
 			if isChecked {
 				observer = digest
 			}
-			files[index], temporaryPaths[index], err = r.receiveFile(source, observer, entries[index], requests[index].offset)
-			isRecorded[index] = !isChecked || r.digests.contains(digest.Sum(nil))
+			received[index] = receivedFile{entry: entries[index], number: rand.Uint64()}
+			files[index], err = r.receiveFile(source, observer, &received[index], requests[index].offset)
+			received[index].isRecorded = !isChecked || r.digests.contains(digest.Sum(nil))
 		}
 		if err == nil {
 			source.readSize()
 		}
 		return err
 	})
-	err = cmp.Or(err, syncAndClose(files))
-	var keys []uint64
-	placed := newStep()
-	for index, e := range entries {
-		path, isPlaced := temporaryPaths[index], true
-		if path != "" && err == nil {
-			isPlaced, err = r.settleFile(placed, heldFile{e, path}, isRecorded[index])
-		}
-		if path != "" && err != nil {
-			_ = r.fs.Remove(path) // The next start removes what is left.
-		} else if err == nil && isPlaced && r.layout.isContent(e.name) {
-			keys = append(keys, e.computeKey())
-		}
-	}
-	return cmp.Or(err, r.savePlaced(placed, keys))
-}
-
-func (r *importRun) savePlaced(placed *step, keys []uint64) error {
-	r.countCopied(len(keys))
-	if err := placed.syncAll(r.fs); err != nil || len(keys) == 0 {
+	received = slices.DeleteFunc(received, func(file receivedFile) bool { return file.temporaryPath == "" })
+	if err = cmp.Or(err, syncAndClose(files)); err != nil {
+		r.removeTemporary(received...)
 		return err
 	}
-	return r.changes.saveImported(keys)
+	return r.placeReceived(r.holdUnrecorded(received))
 }
 
-// receiveFile returns an unsynced file unless e needs none, and its path unless it was changed in place.
-// observer gets the bytes of a file with a path.
-func (r *importRun) receiveFile(source *response, observer io.Writer, e *entry, offset int64) (file vfs.File, temporaryPath string, err error) {
+// receiveFile returns an unsynced file unless e needs none, and sets its temporaryPath unless it was changed in place.
+// observer gets the bytes of a file with that path.
+func (r *importRun) receiveFile(source *response, observer io.Writer, e *receivedFile, offset int64) (file vfs.File, err error) {
 	sizeBytes, path := source.readSize(), r.layout.locate(e.name)
 	if sizeBytes == sizeUnchanged { // An abandoned step may have renamed it, and not synced that.
 		r.changed.addDirectories(filepath.Dir(path))
@@ -341,19 +333,23 @@ func (r *importRun) receiveFile(source *response, observer io.Writer, e *entry, 
 		if isRefusal(err) {
 			err = nil
 		}
+		if err == nil && !r.layout.isContent(e.name) {
+			file, err = r.fs.OpenFile(path, os.O_RDONLY, 0)
+		}
 	}
 	if sizeBytes < 0 {
-		return nil, "", cmp.Or(source.err, err)
+		return file, cmp.Or(source.err, err)
 	}
 	r.totalBytes.Add(max(sizeBytes-offset, 0))
 	if e.offset >= 0 && !r.layout.isContent(e.name) { // It keeps its other names.
 		if file, err = r.fs.OpenFile(path, os.O_RDWR|os.O_CREATE, e.mode); err != nil {
-			return nil, "", err
+			return nil, err
 		}
 		r.changed.addDirectories(filepath.Dir(path))
-		return file, "", cmp.Or(r.syncAncestors(e.name), receiveBytes(file, offset, source, sizeBytes-offset), file.Truncate(sizeBytes))
+		return file, cmp.Or(r.syncAncestors(e.name), receiveBytes(file, offset, source, sizeBytes-offset), file.Truncate(sizeBytes))
 	}
-	if temporaryPath = r.layout.locateContent(serial{rand.Uint64(), uint64(r.tempCount.Add(1))}, exportSuffix); !r.layout.isContent(e.name) {
+	temporaryPath := r.layout.locateContent(serial{number: e.number}, importSuffix)
+	if !r.layout.isContent(e.name) {
 		temporaryPath = path + placingSuffix
 		r.placeMutex.Lock()
 		err = r.createDirectories(r.changed, e.name.getParent(), 0o700)
@@ -363,18 +359,10 @@ func (r *importRun) receiveFile(source *response, observer io.Writer, e *entry, 
 		file, err = r.writeFile(temporaryPath, io.TeeReader(source, observer), sizeBytes, e.mode, e.modTime)
 	}
 	if err != nil {
-		return nil, "", fmt.Errorf("copy %s: %w", path, err)
+		return nil, fmt.Errorf("copy %s: %w", path, err)
 	}
-	return file, temporaryPath, nil
-}
-
-// placeImported replaces a file of a content area only if the group has put it there.
-func (r *importRun) placeImported(placed *step, temporaryPath string, e *entry) error {
-	err := r.placeFile(placed, temporaryPath, e.name, e.mode, e.offset != offsetCreated || !r.layout.isContent(e.name))
-	if isRefusal(err) {
-		_, err = r.setAside(placed, temporaryPath, e.name)
-	}
-	return err
+	e.temporaryPath = temporaryPath
+	return file, nil
 }
 
 // removeUnlisted keeps the directories, which may have local files.

@@ -97,7 +97,9 @@ const (
 	segmentSuffix = ".segment" // the operations of a command
 	blobSuffix    = ".blob"    // the bytes of a large file
 	stagedSuffix  = ".staged"  // a file that a command will rename into a content area
+	markerSuffix  = ".marker"  // an empty file, which says that a segment's staged files have been created
 	exportSuffix  = ".export"  // a file that a running export may need
+	importSuffix  = ".import"  // a file that an import will rename into a content area
 )
 
 // placingSuffix follows the path of a state file while this package writes it.

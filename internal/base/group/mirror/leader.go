@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"courier/internal/base/group"
-	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
 )
 
@@ -38,8 +37,7 @@ type Group interface {
 
 // FS is the file system of a leader for one term. It implements [vfs.Replicated].
 //
-// Two changes take effect here before their commit, and wait for the next command: a new directory and a new hard link.
-// Neither can hide or change a committed file.
+// Only a new directory takes effect here before its commit. It cannot hide or change a committed file.
 type FS struct {
 	vfs.FS      // disk, for the reads
 	disk        vfs.FS
@@ -50,7 +48,7 @@ type FS struct {
 	serialCount atomic.Uint64
 	lifetime    context.Context
 	endTerm     context.CancelCauseFunc
-	committer   committer
+	committer   *committer
 	commits     sync.WaitGroup
 	// unawaitedCount counts the submissions of submitLater that are not committed yet.
 	unawaitedCount, unawaitedRemovalCount atomic.Int64
@@ -68,7 +66,7 @@ var _ vfs.Replicated = (*FS)(nil)
 func (m *Mirror) Lead(ctx context.Context, term uint64, consensus Group) *FS {
 	f := &FS{
 		FS: m.fs, disk: m.fs, mirror: m, layout: m.layout, group: consensus, term: term,
-		committer: committer{slots: concurrency.NewSemaphore(maxCommandCount)},
+		committer: newCommitter(),
 		handles:   map[string]map[*file]bool{}, descriptions: map[string]vfs.RenameDescription{}, copiedAhead: map[string]blob{},
 	}
 	f.lifetime, f.endTerm = context.WithCancelCause(ctx)
@@ -131,7 +129,7 @@ func (f *FS) GetSpace(path string) (vfs.Space, error) {
 	return space, err
 }
 
-// SyncDirectory of a replicated directory waits for the changes that took effect before their commit.
+// SyncDirectory of a replicated directory waits for the changes that nobody has waited for.
 func (f *FS) SyncDirectory(path string) error {
 	if !f.IsReplicated(path) {
 		return f.disk.SyncDirectory(path)
@@ -157,7 +155,7 @@ func (f *FS) countUnawaited(o *operation, count int64) {
 	}
 }
 
-// awaitRemovals precedes a change that takes effect before its commit, which an earlier removal would undo.
+// awaitRemovals precedes a change that depends on the names here.
 func (f *FS) awaitRemovals() error {
 	if f.unawaitedRemovalCount.Load() > 0 {
 		return f.submit()
@@ -256,18 +254,17 @@ func (t tree) Link(oldPath, newPath string) error {
 	if err := cmp.Or(t.awaitRemovals(), t.flushHandles(oldPath)); err != nil {
 		return err
 	}
-	err := t.local.Link(oldPath, newPath)
-	// A link that exists may be from an earlier term, which has ended before its commit.
-	if err == nil || errors.Is(err, fs.ErrExist) && t.areSameFile(oldPath, newPath) {
-		t.submitLater(&operation{kind: kindLink, name: n, other: source})
+	if _, err := t.disk.Lstat(oldPath); err != nil {
+		return err
+	} else if err := t.checkDestination(newPath, false); err != nil {
+		return err
 	}
-	return err
-}
-
-func (f *FS) areSameFile(firstPath, secondPath string) bool {
-	first, firstErr := f.disk.Lstat(firstPath)
-	second, secondErr := f.disk.Lstat(secondPath)
-	return firstErr == nil && secondErr == nil && vfs.IsSameFile(first, second)
+	o := &operation{kind: kindLink, name: n, other: source}
+	if t.layout.isContent(source) && t.layout.isContent(n) { // The links of a batch's superseded versions share a commit.
+		t.submitLater(o)
+		return nil
+	}
+	return t.submit(o)
 }
 
 func (t tree) Remove(path string) error {

@@ -216,7 +216,7 @@ func (f *FS) CopyAhead(path string, digest [sha256.Size]byte) error {
 	f.mutex.Lock()
 	f.copiedAhead[f.resolvePath(path)] = b
 	f.mutex.Unlock()
-	return f.commitBarrier(command{commandBarrier, b.id, b.sizeBytes, b.digest})
+	return f.commitBarrier(command{kind: commandBarrier, id: b.id, blobBytes: b.sizeBytes, body: b.digest})
 }
 
 // DescribeRename implements [vfs.Replicated].

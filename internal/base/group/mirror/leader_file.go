@@ -85,7 +85,7 @@ func (f *FS) prepareFile(path string, n name, flag int, mode fs.FileMode) error 
 	o := &operation{kind: kindPut, name: n, mode: mode, mayReplace: true}
 	if f.layout.isContent(n) {
 		o.content = f.allocateSerial()
-		if err := f.mirror.stagePacked([]*operation{o}); err != nil {
+		if err := f.mirror.stageFiles([]*operation{o}); err != nil {
 			return err
 		}
 	}

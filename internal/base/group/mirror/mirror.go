@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"courier/internal/base/group"
@@ -64,6 +65,8 @@ type Options struct {
 	ReadDigests func(visit func([sha256.Size]byte)) error
 	// OnProgress is called whenever [Mirror.GetProgress] may have changed. It must not block.
 	OnProgress func()
+	// OnApply, which only tests set, precedes the changes of the command index, or those of a copy of the directories up to it.
+	OnApply func(index uint64, isCopy bool)
 }
 
 // Progress is how far a member's directories have got.
@@ -89,6 +92,8 @@ type Mirror struct {
 	fetches     singleflight.Group
 	tasks       sync.WaitGroup
 	directories durableDirectories
+	// unstagedFiles counts up to maxUnstagedCount.
+	unstagedFiles *semaphore.Weighted
 	// placeMutex is held while something may be set aside, so that it is not a directory which another goroutine has just made.
 	placeMutex sync.RWMutex
 
@@ -114,15 +119,44 @@ type Mirror struct {
 // Found makes the directories of layout, which have fileCount delivered files, the first state of a new group.
 func Found(fileSystem vfs.FS, layout Layout, fileCount int64) error {
 	// The intents of an earlier group may be those of files that a restored tree lacks.
-	if err := cmp.Or(vfs.RemoveIfExists(fileSystem, layout.IntentPath), fileSystem.SyncDirectory(filepath.Dir(layout.IntentPath))); err != nil {
+	if err := cmp.Or(vfs.RemoveIfExists(fileSystem, layout.IntentPath), fileSystem.SyncDirectory(filepath.Dir(layout.IntentPath)), removeContents(fileSystem, &layout)); err != nil {
 		return err
 	}
 	return writeChangeLog(fileSystem, &layout, checkpoint{index: FirstIndex, floorIndex: FirstIndex, fileCount: fileCount})
 }
 
-// Reset makes the next [Open] distrust the directories of layout, and compare all of them with another member's.
-func Reset(fileSystem vfs.FS, layout Layout) error {
-	return writeChangeLog(fileSystem, &layout, checkpoint{need: needsEverything})
+// TreeOrigin says how far the content areas and the change log of a member that has lost its log can be trusted.
+type TreeOrigin int
+
+// The origins.
+const (
+	// TreeForeign has never been this member's.
+	TreeForeign TreeOrigin = iota
+	// TreeCopied is from a copy of this member's files, which may lack any of them.
+	TreeCopied
+	// TreeOriginal is this member's, or an image of it.
+	TreeOriginal
+)
+
+// Reset makes the next [Open] distrust the directories of layout, and compare them with another member's.
+func Reset(fileSystem vfs.FS, layout Layout, origin TreeOrigin) error {
+	if origin != TreeOriginal {
+		if err := removeContents(fileSystem, &layout); err != nil {
+			return err
+		}
+	}
+	if origin == TreeForeign {
+		return writeChangeLog(fileSystem, &layout, checkpoint{need: needsEverything})
+	}
+	log, c, err := openChangeLog(fileSystem, &layout)
+	if err != nil {
+		return err
+	}
+	if c.need, c.isImported = max(c.need, needsState), true; origin == TreeOriginal {
+		return errors.Join(log.saveStep(nil, c), log.records.Close())
+	}
+	c.need = needsEverything
+	return errors.Join(log.compact(c), log.records.Close()) // It forgets what an unfinished copy has placed.
 }
 
 // ReadLoggedIndex returns the last command that the directories have from the member's own log, or 0.
@@ -139,7 +173,7 @@ func ReadLoggedIndex(fileSystem vfs.FS, layout Layout) (uint64, error) {
 // Open reads the member's checkpoint. The caller enqueues the later commands, and calls [Mirror.Run].
 func Open(options Options) (*Mirror, error) {
 	m := &Mirror{
-		fs: options.FS, layout: &options.Layout, options: options, work: concurrency.NewSignal(),
+		fs: options.FS, layout: &options.Layout, options: options, work: concurrency.NewSignal(), unstagedFiles: semaphore.NewWeighted(maxUnstagedCount),
 		step: newStep(), exports: map[uint64]*export{}, waiters: map[serial]waiter{},
 	}
 	var err error
@@ -199,8 +233,11 @@ func (m *Mirror) GetProgress() Progress {
 		IsCopying: m.durable.need != needsNoCopy || m.requiredIndex > m.applied.index,
 		FileCount: m.applied.fileCount + m.copiedCount, PinnedBytes: m.contents.pinnedBytes, Err: m.err,
 	}
+	if m.durable.need >= needsState {
+		p.CompleteIndex = 0
+	}
 	if m.durable.need == needsEverything {
-		p.CompleteIndex, p.FileCount = 0, m.copiedCount
+		p.FileCount = m.copiedCount
 	}
 	p.IsCurrent = !p.IsCopying && m.err == nil && m.appliedCount == len(m.queue)
 	return p
@@ -259,7 +296,7 @@ func (m *Mirror) advance(ctx context.Context) (hasWorked bool, err error) {
 		case errors.Is(err, errLostFile):
 			m.options.Logger.Warn("this member's files are compared with another member's", "reason", err)
 			m.abandonStep(err)
-			return true, m.saveNeed(needsEverything, 0)
+			return true, m.saveNeed(needsState, 0)
 		}
 		return true, err
 	}
@@ -281,9 +318,11 @@ func (m *Mirror) applyCommand(ctx context.Context, pending []group.Command) erro
 	m.mutex.Unlock()
 	if operations == nil && c.kind == commandInline {
 		operations, err = m.layout.decodeOperations(c.body)
-	} else if operations == nil && c.kind == commandSegment {
+	} else if c.kind == commandSegment {
 		m.lookAhead(ctx, pending[1:])
-		operations, err = m.loadSegment(ctx, c, index)
+		if err = m.prepareSegment(ctx, c, index); err == nil && operations == nil {
+			operations, err = m.readOperations(c)
+		}
 	}
 	if err != nil {
 		return err
@@ -295,7 +334,10 @@ func (m *Mirror) applyCommand(ctx context.Context, pending []group.Command) erro
 			return err
 		}
 	}
-	results, deliveryCount, err := m.applyOperations(index, operations)
+	if m.options.OnApply != nil {
+		m.options.OnApply(index, false)
+	}
+	results, deliveryCount, err := m.applyOperations(index, c.id, operations)
 	if err != nil {
 		return fmt.Errorf("apply command %d of the base group: %w", index, err)
 	}
@@ -319,7 +361,7 @@ func (m *Mirror) lookAhead(ctx context.Context, later []group.Command) {
 	for _, next := range later[:min(len(later), maxExaminedCount)] {
 		if c, err := decodeCommand(next.Data); err == nil && c.kind == commandSegment && startedCount < lookAheadCount {
 			startedCount++
-			m.tasks.Go(func() { _ = m.stageSegment(ctx, c, next.Index) }) // The command's turn repeats a failed fetch.
+			m.tasks.Go(func() { _ = m.prepareSegment(ctx, c, next.Index) }) // The command's turn repeats a failed fetch.
 		}
 	}
 }

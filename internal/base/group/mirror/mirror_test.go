@@ -223,7 +223,7 @@ func TestMembersEndWithTheFilesOfOneDisk(t *testing.T) {
 
 func TestUncommittedChangesReachNoDisk(t *testing.T) {
 	w := newWorld(t)
-	requireSuccess(t, vfs.WriteFileAtomic(w.fs, "/store/log", []byte("old"), 0o600))
+	requireSuccess(t, vfs.WriteFileAtomic(w.fs, "/store/log", []byte("old"), 0o600), deliverFile(w.fs, "/work/output/old", 2, []byte("old")))
 	w.waitUntilCurrent(w.machines...)
 	expected := w.leader.disk.Crash(nil)
 	ctx, depose := context.WithCancel(t.Context())
@@ -239,6 +239,7 @@ func TestUncommittedChangesReachNoDisk(t *testing.T) {
 		func() error {
 			return changeFile(deposed, "/store/other", func(file vfs.File, _ int64) error { return file.Truncate(1) })
 		},
+		func() error { return deliverFile(deposed, "/work/output/old", 3, []byte("new")) }, // It links the old version.
 		deposed.ConfirmLeadership,
 	} {
 		changes.Go(func() {
@@ -373,23 +374,6 @@ func TestLostStateFileIsCopiedFromAnotherMember(t *testing.T) {
 	w.waitUntilCurrent(w.machines...)
 	requireSuccess(t, w.machines[1].disk.Remove("/store/local"), w.machines[1].disk.SyncDirectory("/store")) // The copy has left it alone.
 	w.compareFiles(expected)
-}
-
-func TestLinkOfADeposedLeaderReachesTheOthersWhenItIsRepeated(t *testing.T) {
-	w := newWorld(t)
-	const path, versionPath = "/work/output/file", "/work/versions/1"
-	requireSuccess(t, deliverFile(w.fs, path, 1, []byte("old")), vfs.MkdirAllSynced(w.fs, "/work/versions", 0o755))
-	requireSuccess(t, w.leader.disk.Link(path, versionPath)) // Its command was never committed.
-	if err := w.fs.Link(path, versionPath); !errors.Is(err, fs.ErrExist) {
-		t.Errorf("the repeated link has returned %v, expected %v", err, fs.ErrExist)
-	}
-	requireSuccess(t, stageFile(w.fs, "/work/staging/2", []byte("new")), w.fs.Rename("/work/staging/2", path))
-	w.waitUntilCurrent(w.machines...)
-	for _, m := range w.machines {
-		if content, err := vfs.ReadFile(m.disk, versionPath); string(content) != "old" {
-			t.Errorf("member %d has the version %q (%v), expected %q", m.id, content, err, "old")
-		}
-	}
 }
 
 func TestCopyTakesFromTheOtherMemberWhatItsSourceLacksOrHasDamaged(t *testing.T) {

@@ -125,14 +125,15 @@ const (
 // A command is an entry of the log, and also the description of its own content. Except for barriers, the commands of
 // a term are committed in the order of their serials.
 type command struct {
-	kind      commandKind
-	id        serial
-	sizeBytes int64
-	body      []byte
+	kind commandKind
+	id   serial
+	// sizeBytes is that of the segment, and blobBytes that of the blobs which a member must fetch with it.
+	sizeBytes, blobBytes int64
+	body                 []byte
 }
 
 func (c *command) encode() []byte {
-	return append(wire.AppendSize(appendSerial([]byte{byte(c.kind)}, c.id), c.sizeBytes), c.body...)
+	return append(wire.AppendSize(wire.AppendSize(appendSerial([]byte{byte(c.kind)}, c.id), c.sizeBytes), c.blobBytes), c.body...)
 }
 
 func (c *command) hasContent() bool {
@@ -141,7 +142,7 @@ func (c *command) hasContent() bool {
 
 func decodeCommand(encoded []byte) (command, error) {
 	d := wire.NewDecoder(encoded)
-	c := command{commandKind(d.ReadUint8()), readSerial(d), d.ReadSize(), d.ReadRest()}
+	c := command{commandKind(d.ReadUint8()), readSerial(d), d.ReadSize(), d.ReadSize(), d.ReadRest()}
 	if c.kind < commandInline || c.kind > commandBarrier {
 		d.Failf("unknown command %d, which may be from a later release", c.kind)
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +32,8 @@ type segment struct {
 	index         uint64
 	sizeBytes     int64 // with the blobs
 	blobs, staged []serial
-	isDurable     atomic.Bool
+	// isStaged reports that the marker is durable, or that none is needed. hasStagedFiles precedes it.
+	isReceived, hasStagedFiles, isStaged atomic.Bool
 }
 
 // contentTable lists the complete files of the content directory.
@@ -68,8 +70,9 @@ func (l *Layout) listStaged(operations []*operation) (ids []serial) {
 	return ids
 }
 
-func (m *Mirror) addSegment(id serial, sizeBytes int64, operations []*operation) {
+func (m *Mirror) addSegment(id serial, sizeBytes int64, operations []*operation) *segment {
 	s := &segment{id: id, sizeBytes: sizeBytes, staged: m.layout.listStaged(operations)}
+	s.isStaged.Store(len(s.staged) == 0)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, o := range operations {
@@ -79,6 +82,7 @@ func (m *Mirror) addSegment(id serial, sizeBytes int64, operations []*operation)
 		}
 	}
 	m.contents.segments[id], m.contents.pending[id] = s, s
+	return s
 }
 
 func (m *Mirror) addBlob(id serial) {
@@ -98,19 +102,27 @@ func (m *Mirror) renewBlob(id serial) bool {
 	return hasBlob
 }
 
-// holdBlobs keeps the blobs of operations from expiring until release is called.
+// holdBlobs is holdContents for the blobs of operations.
 func (m *Mirror) holdBlobs(operations ...*operation) (release func()) {
+	var ids []serial
+	for _, o := range operations {
+		if o.hasBlob() {
+			ids = append(ids, o.content)
+		}
+	}
+	return m.holdContents(ids...)
+}
+
+// holdContents keeps unused blobs and pending segments until release is called.
+func (m *Mirror) holdContents(ids ...serial) (release func()) {
 	addHolds := func(count int) {
-		for _, o := range operations {
-			if !o.hasBlob() {
-				continue
-			}
+		for _, id := range ids {
 			m.mutex.Lock()
-			if m.contents.holdCounts[o.content] += count; m.contents.holdCounts[o.content] == 0 {
-				delete(m.contents.holdCounts, o.content)
+			if m.contents.holdCounts[id] += count; m.contents.holdCounts[id] == 0 {
+				delete(m.contents.holdCounts, id)
 			}
 			m.mutex.Unlock()
-			m.renewBlob(o.content)
+			m.renewBlob(id)
 		}
 	}
 	addHolds(1)
@@ -176,35 +188,50 @@ func (m *Mirror) loadContents() error {
 	if err != nil {
 		return err
 	}
-	isKept := map[string]bool{}
+	exists, isKept := map[string]bool{}, map[string]bool{}
+	for _, entry := range entries {
+		exists[entry.Name()] = true
+	}
 	for _, entry := range entries {
 		var id serial
-		if _, err := fmt.Sscanf(entry.Name(), "%d-%d", &id.term, &id.number); err != nil || entry.Name() != id.String()+segmentSuffix {
-			continue
-		}
-		if !id.isAfter(m.durable.last) || m.durable.index == 0 {
-			if err := m.fs.Remove(filepath.Join(directory, entry.Name())); err != nil {
-				return err
-			}
+		if _, err := fmt.Sscanf(entry.Name(), "%d-%d", &id.term, &id.number); err != nil || entry.Name() != id.String()+segmentSuffix || !id.isAfter(m.durable.last) {
 			continue
 		}
 		encoded, _ := m.readSegment(id) // The command's turn finds the damage.
 		operations, _ := m.layout.decodeOperations(encoded)
-		m.addSegment(id, int64(len(encoded)), operations)
-		isKept[entry.Name()] = true
+		isMarked := exists[id.String()+markerSuffix]
+		isKept[entry.Name()], isKept[id.String()+markerSuffix] = true, true
 		for _, o := range operations {
-			isKept[o.content.String()+blobSuffix], isKept[o.content.String()+stagedSuffix] = true, true
+			isKept[o.content.String()+blobSuffix], isKept[o.content.String()+stagedSuffix] = true, isMarked
 		}
+		s := m.addSegment(id, int64(len(encoded)), slices.DeleteFunc(operations, func(o *operation) bool {
+			return !isMarked && o.hasBlob() && !exists[o.content.String()+blobSuffix]
+		}))
+		s.isReceived.Store(isMarked)
+		s.isStaged.Store(isMarked)
 	}
-	if err := m.fs.SyncDirectory(directory); err != nil { // A segment must not outlast its staged files.
+	if err := m.fs.SyncDirectory(directory); err != nil { // A killed process may not have synced a marker.
 		return err
 	}
 	for _, entry := range entries {
-		if !isKept[entry.Name()] {
+		if isPlanned := m.durable.need != needsNoCopy && strings.HasSuffix(entry.Name(), importSuffix); !isKept[entry.Name()] && !isPlanned {
 			err = cmp.Or(err, vfs.RemoveIfExists(m.fs, filepath.Join(directory, entry.Name())))
 		}
 	}
 	return err
+}
+
+// removeContents durably empties the content directory.
+func removeContents(fileSystem vfs.FS, layout *Layout) error {
+	directory := layout.getContentDirectory()
+	if err := vfs.MkdirAllSynced(fileSystem, directory, 0o700); err != nil {
+		return err
+	}
+	entries, err := fileSystem.ReadDir(directory)
+	for _, entry := range entries {
+		err = cmp.Or(err, fileSystem.Remove(filepath.Join(directory, entry.Name())))
+	}
+	return cmp.Or(err, fileSystem.SyncDirectory(directory))
 }
 
 // Release reports that every member has the commands up to completeIndex, and that the log has dropped those up to droppedIndex.
@@ -234,8 +261,9 @@ func (m *Mirror) releaseContents() {
 	var staged []serial
 	for _, s := range segments {
 		// The staged files of a command that a copy of the directories has overtaken are not needed either.
-		if err := m.fs.Remove(m.layout.locateContent(s.id, segmentSuffix)); err == nil {
-			blobs, staged = append(blobs, s.blobs...), append(staged, s.staged...)
+		blobs, staged = append(blobs, s.blobs...), append(staged, s.staged...)
+		for _, suffix := range []string{segmentSuffix, markerSuffix} {
+			_ = m.fs.Remove(m.layout.locateContent(s.id, suffix)) // The next start removes what is left.
 		}
 	}
 	m.removeStaged(staged)
@@ -253,7 +281,7 @@ func (m *Mirror) takeReleased(budgetBytes int64) (segments []*segment, blobs []s
 		segments, t.pinnedBytes, t.pinned = append(segments, t.pinned[0]), t.pinnedBytes-t.pinned[0].sizeBytes, t.pinned[1:]
 	}
 	for id, s := range t.pending {
-		if !id.isAfter(m.durable.last) {
+		if !id.isAfter(m.durable.last) && t.holdCounts[id] == 0 {
 			segments = append(segments, s)
 			delete(t.pending, id)
 		}

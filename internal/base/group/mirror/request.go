@@ -25,7 +25,7 @@ const (
 const (
 	chunkBytes        = 1 << 20
 	streamBufferBytes = 64 << 10
-	maxRecordBytes    = 1 << 20
+	maxRecordBytes    = 8 << 20
 )
 
 // Serve answers a request that another member has made through [Peers.Request]. flush sends what output has buffered.

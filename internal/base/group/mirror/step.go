@@ -21,8 +21,11 @@ const maxStepFiles = 64
 // A step is the commands since the last checkpoint. Their operations share one round of fsyncs, and a crash repeats all of them.
 type step struct {
 	startedAt time.Time
-	touched   touchSet
-	files     map[name]vfs.File
+	// index and command are those of the command that is being applied.
+	index   uint64
+	command serial
+	touched touchSet
+	files   map[name]vfs.File
 
 	mutex       sync.Mutex // guards the fields below while deliveries are applied concurrently
 	directories map[string]bool
@@ -41,7 +44,8 @@ func (s *step) addDirectories(paths ...string) {
 	}
 }
 
-func (s *step) addChange(c change) {
+func (s *step) addChange(n name, offset int64) {
+	c := change{s.index, s.command, n, offset}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if last := len(s.changes) - 1; last < 0 || s.changes[last].name != c.name || s.changes[last].index != c.index || s.changes[last].offset > c.offset {
