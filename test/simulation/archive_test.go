@@ -39,10 +39,12 @@ func newArchive(t *trial) *archive {
 }
 
 // observeBeforeMutation sees each delivery before the base can replace it.
-func (a *archive) observeBeforeMutation(op vfs.Op, path string) {
+func (a *archive) observeBeforeMutation(m *machine, op vfs.Op, path string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.awaitsSync && (a.hasSynced || a.trial.group != nil && op != vfs.OpWrite) {
+	if m.memberKey != nil {
+		m.observeMemberMutation(op, path)
+	} else if a.awaitsSync && a.hasSynced {
 		a.recordDeliveries()
 	}
 	a.hasSynced = op == vfs.OpSyncDirectory || op == vfs.OpSync
@@ -60,8 +62,10 @@ func (a *archive) observeDeliveries() {
 }
 
 func (a *archive) recordDeliveries() {
-	if a.awaitsSync = false; a.trial.group != nil { // A majority has a file durably before it appears.
-		a.trial.group.recordMemberTrees()
+	if a.awaitsSync = false; a.trial.group != nil {
+		for _, m := range a.trial.group.members {
+			m.recordTree()
+		}
 		return
 	}
 	isDurable := func(path string, _ vfs.Stamp) bool {
@@ -112,7 +116,9 @@ func (a *archive) moveFiles() {
 		m = workload.SelectOne(a.trial.random, a.trial.group.members)
 	}
 	walkFiles(m.disk, outputDirectory, func(path string, info fs.FileInfo) {
-		if stamp := vfs.GetStamp(info); !a.trial.drawChance(4) && (stamp == a.seen[path] || m.memberKey != nil && !m.isRebuilding && m.tree.seen[pathInode{path, stamp.Inode}]) {
+		if stamp, isTaken := vfs.GetStamp(info), !a.trial.drawChance(4); isTaken && m.memberKey != nil {
+			m.takeFile(path, stamp.Inode)
+		} else if isTaken && stamp == a.seen[path] {
 			a.removeFile(m.disk, path)
 		}
 	})

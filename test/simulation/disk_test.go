@@ -80,6 +80,9 @@ func (m *machine) flipByte(path string) {
 	}
 	value, offset := []byte{0}, m.trial.random.Int64N(info.Size())
 	m.trial.trace.addEvent("byte %d of %s on %s flips", offset, path, m.Name)
+	if m.memberKey != nil {
+		m.trial.group.flipCounts[path]++
+	}
 	_, readErr := file.ReadAt(value, offset)
 	_, err = file.WriteAt([]byte{^value[0]}, offset)
 	m.trial.requireSuccess(readErr, err, m.disk.Chtimes(path, info.ModTime()), file.Sync(), file.Close())

@@ -21,7 +21,6 @@ type faultState struct {
 	// hasDamagedBackup reports that the backup may have a flipped byte.
 	hasDamagedBackup           bool
 	hadIndexDamage             bool
-	indexFlipCount             int
 	damagedPaths               []string
 	fullUntil                  time.Time
 	isFull                     bool
@@ -94,6 +93,13 @@ func (m *machine) limitDisk(freeBytes int) {
 	m.recordFault(rules.FaultEvent{Kind: rules.FaultDiskFull})
 	m.disk.SetCapacity(space.TotalBytes - space.FreeBytes + int64(freeBytes))
 	m.isFull, m.fullUntil = true, time.Now().Add(t.drawDuration(30*time.Second))
+	if disk, end := m.disk, m.fullUntil; m.memberKey != nil { // The trial may be waiting for a commit that needs this member.
+		time.AfterFunc(time.Until(end), func() {
+			if m.fullUntil.Equal(end) {
+				disk.SetCapacity(diskCapacityBytes)
+			}
+		})
+	}
 }
 
 func (m *machine) freeDisk() {
@@ -142,10 +148,11 @@ func (m *machine) damageIndex() {
 	m.hadIndexDamage = true
 	for _, path := range m.listStoredFiles("index.log") {
 		if m.trial.drawChance(3) {
-			m.trial.requireSuccess(m.disk.Remove(path))
+			if m.trial.requireSuccess(m.disk.Remove(path)); m.memberKey != nil {
+				m.trial.group.isDeleted[path] = true
+			}
 		} else {
 			m.flipByte(path)
-			m.indexFlipCount++
 		}
 	}
 	m.recordListing()

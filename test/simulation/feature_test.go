@@ -23,7 +23,7 @@ const (
 	featureConcurrentHook feature = "concurrent-hook"
 	featureNoRoster       feature = "no-roster"    // as in a fleet that release 0.2.0 has enrolled
 	featureSparseFiles    feature = "sparse-files" // the disks can punch holes
-	// featureBaseGroup gives the base three members, with faults of their own. Only -enable selects it, and it needs the seeded runtime.
+	// featureBaseGroup gives the base three to five members, with faults of their own. Only -enable selects it, and it needs the seeded runtime.
 	featureBaseGroup feature = "base-group"
 )
 

@@ -49,7 +49,10 @@ func (p *process) ListenForMembers() net.Listener {
 
 func (p *process) DialMember(ctx context.Context, _, address string) (net.Conn, error) {
 	members := p.machine.trial.group.members
-	target := members[slices.IndexFunc(members, func(m *machine) bool { return m.memberKey.Address == address })].process
+	var target *process
+	if index := slices.IndexFunc(members, func(m *machine) bool { return m.memberKey.Address == address }); index >= 0 {
+		target = members[index].process
+	}
 	if target == nil || target.members == nil || p.isKilled.Load() || target.isKilled.Load() {
 		return nil, syscall.ECONNREFUSED
 	}

@@ -80,7 +80,7 @@ func (p *process) interceptOperation(op vfs.Op, path string) error {
 			time.Sleep(stall)
 		}
 		if p.machine.Role == fleet.RoleBase {
-			t.archive.observeBeforeMutation(op, path)
+			t.archive.observeBeforeMutation(p.machine, op, path)
 		}
 		t.trace.addWrite("%s %s %s", p.machine.Name, op, path)
 		if p.mutationsUntilKill.Add(-1) == 0 {

@@ -58,10 +58,31 @@ func hashKey(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr {
 }
 `
 
+// Every node verifies each record again at each start, which took an eighth of a trial.
+const signatureCache = `
+var (
+	validMutex      sync.Mutex
+	validSignatures = map[[3]string]bool{}
+)
+
+func Verify(publicKey PublicKey, message, sig []byte) bool {
+	key := [3]string{string(publicKey), string(message), string(sig)}
+	validMutex.Lock()
+	defer validMutex.Unlock()
+	if len(validSignatures) > 8192 {
+		clear(validSignatures)
+	}
+	validSignatures[key] = validSignatures[key] || verifyUncached(publicKey, message, sig)
+	return validSignatures[key]
+}
+
+func verifyUncached(`
+
 var useKeyHasher = edit{"typ.Hasher(", "hashKey(typ, "}
 
 // editsByFile has the changes to the standard library.
 var editsByFile = map[string][]edit{
+	"crypto/ed25519/ed25519.go": {insertAfter("\nimport (\n", "\t\"sync\"\n"), {"\nfunc Verify(", signatureCache}},
 	// Hash keys, map seeds and map iteration depend only on the seed and the fake time. They consume no
 	// state, because how many maps a library creates depends on what it has cached in earlier trials.
 	"runtime/rand.go": {
