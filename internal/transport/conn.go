@@ -169,6 +169,14 @@ func (m *silenceMonitor) isSilent() bool {
 		(silence > time.Duration(m.timeout.Load())/4 || m.readProgress().timeoutCount >= maxTimeoutCount)
 }
 
+// getTimeUntilSilence returns when isSilent can become true at the earliest, or 0 once that time has passed.
+func (m *silenceMonitor) getTimeUntilSilence() time.Duration {
+	if readStart := time.Duration(m.readStart.Load()); readStart != 0 {
+		return max(0, readStart+MinSilenceTimeout-time.Since(processStart))
+	}
+	return MinSilenceTimeout
+}
+
 func getRemoteAddress(socket net.Conn) netip.AddrPort {
 	address := socket.RemoteAddr().(*net.TCPAddr).AddrPort()
 	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())

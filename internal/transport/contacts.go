@@ -65,6 +65,16 @@ func (t *contactTable) needsContactLocked(peer fleet.NodeID) bool {
 	return len(t.current) < t.limit
 }
 
+// getTimeUntilSilence is that of the contact with peer, or 0 if there is none.
+func (t *contactTable) getTimeUntilSilence(peer fleet.NodeID) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if current := t.current[peer]; current != nil {
+		return current.conn.monitor.getTimeUntilSilence()
+	}
+	return 0
+}
+
 // needsLink reports whether the peer of l lacks a live contact, or has one over a link with stricter limits.
 func (t *contactTable) needsLink(l *link.Link) bool {
 	t.mutex.Lock()

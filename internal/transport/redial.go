@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -86,9 +87,19 @@ func (t *Transport) redialAddress(ctx context.Context, address string) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(backoff.NextDelay()):
+		case <-time.After(r.limitDelay(backoff.NextDelay())):
 		}
 	}
+}
+
+// limitDelay ends delay when the contact falls silent, so that the next member of a base group is dialed at once.
+func (r *redialer) limitDelay(delay time.Duration) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.answer == nil {
+		return delay
+	}
+	return min(delay, cmp.Or(r.transport.contacts.getTimeUntilSilence(r.answer.peer.ID), delay))
 }
 
 // beginAttempt reports whether to dial now, and with which timeout for the TCP connection. One attempt at a time
