@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"courier/internal/daemon/version"
 	"courier/internal/storage/vfs"
 )
 
@@ -32,6 +33,8 @@ type access struct {
 	ServerKey string `json:"server_key,omitempty"`
 	// Directory is the daemon's absolute path of the node directory, which tells a copy from the original.
 	Directory string `json:"directory,omitempty"`
+	// Release is the daemon's. A client of the same release may send a request in its binary form.
+	Release string `json:"release,omitempty"`
 }
 
 // formatURL uses the key as the host, so that a pooled connection is reused only for the same key.
@@ -43,7 +46,7 @@ func (a access) formatURL(endpointName string) string {
 // allocates no block, so a node whose disk is full can still start.
 func writeAccessFile(nodeDirectory string, content access) error {
 	if path, _ := filepath.Abs(nodeDirectory); content.ServerKey != "" {
-		content.Directory = path
+		content.Directory, content.Release = path, version.String()
 	}
 	encoded, err := json.Marshal(content)
 	if err != nil {

@@ -72,7 +72,7 @@ var (
 	statusEndpoint     = Endpoint[statusRequest, Status]{Name: "status"}
 	contactsEndpoint   = Endpoint[Empty, []Contact]{Name: "contacts"}
 	filesEndpoint      = Endpoint[FileQuery, File]{Name: "files", isBulk: true}
-	sendEndpoint       = Endpoint[SendRequest, SendEvent]{Name: "send"}
+	sendEndpoint       = Endpoint[SendRequest, SendEvent]{Name: "send", isBulk: true}
 	waitEndpoint       = Endpoint[Condition, Empty]{Name: "wait"}
 	connectEndpoint    = Endpoint[string, string]{Name: "connect"}
 	disconnectEndpoint = Endpoint[string, Empty]{Name: "disconnect"}

@@ -29,6 +29,8 @@ func (n fakeNode) Wait(ctx context.Context, condition Condition) error {
 	return ctx.Err()
 }
 
+func (fakeNode) AcceptShortFiles(context.Context, SendRequest, func(SendEvent)) {}
+
 func (fakeNode) AcceptFile(_ context.Context, source Source, _ SendOptions, reportProgress func(int64)) (File, error) {
 	if source.Path == "large" {
 		return File{}, MarkError(errors.New("5 GB required"), ErrQuotaExceeded)

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"courier/internal/daemon/version"
 	"courier/internal/storage/concurrency"
 )
 
@@ -109,7 +111,11 @@ func (c *Client) postRequest(ctx context.Context, endpointName string, request a
 	if err != nil {
 		return nil, err
 	}
-	body, err := json.Marshal(request)
+	marshal, contentType := func() ([]byte, error) { return json.Marshal(request) }, "application/json"
+	if binary, hasBinary := request.(encoding.BinaryMarshaler); hasBinary && credentials.Release == version.String() {
+		marshal, contentType = binary.MarshalBinary, binaryType
+	}
+	body, err := marshal()
 	if err != nil {
 		return nil, fmt.Errorf("encode %s request: %w", endpointName, err)
 	}
@@ -118,6 +124,7 @@ func (c *Client) postRequest(ctx context.Context, endpointName string, request a
 		return nil, fmt.Errorf("create %s request: %w", endpointName, err)
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+credentials.Token)
+	httpRequest.Header.Set("Content-Type", contentType)
 	httpRequest.Header.Set("Accept", gobType)
 	httpRequest.Header.Set(clientHeader, "1")
 	response, err := c.httpClient.Do(httpRequest)

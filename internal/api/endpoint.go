@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding"
 	"encoding/gob"
 	"encoding/json"
 	"fmt"
@@ -36,6 +37,9 @@ type Endpoint[Request, Item any] struct {
 
 // gobType is the media type of such a response.
 var gobType = "application/x-gob; release=" + strconv.Quote(version.String())
+
+// binaryType is the media type of a request that is an [encoding.BinaryMarshaler].
+const binaryType = "application/octet-stream"
 
 // frame is one line of a response. The last frame has End set, which
 // distinguishes a complete response from that of a daemon that was killed.
@@ -123,7 +127,9 @@ func (e Endpoint[Request, Item]) HandleStream(server *Server, handler func(ctx c
 func readRequest[Request any](response http.ResponseWriter, httpRequest *http.Request) (Request, error) {
 	var request Request
 	body, err := io.ReadAll(http.MaxBytesReader(response, httpRequest.Body, maxRequestBytes))
-	if err == nil {
+	if binary, hasBinary := any(&request).(encoding.BinaryUnmarshaler); err == nil && hasBinary && httpRequest.Header.Get("Content-Type") == binaryType {
+		err = binary.UnmarshalBinary(body)
+	} else if err == nil {
 		err = json.Unmarshal(body, &request)
 	}
 	if err != nil {

@@ -22,7 +22,13 @@ var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\udc([89a-f
 // Quote returns the path for display on one line: unchanged if it consists of
 // printable characters, and otherwise as a Go string literal.
 func (p Path) Quote() string {
-	if quoted := strconv.Quote(string(p)); len(quoted) != len(p)+2 {
+	isPlain := true
+	for index := 0; index < len(p) && isPlain; index++ {
+		isPlain = p[index] >= ' ' && p[index] <= '~' && p[index] != '"' && p[index] != '\\'
+	}
+	if isPlain { // Quoting would take longer than listing the file.
+		return string(p)
+	} else if quoted := strconv.Quote(string(p)); len(quoted) != len(p)+2 {
 		return quoted
 	}
 	return string(p)

@@ -2,10 +2,13 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"courier/internal/format/wire"
 )
 
 const (
@@ -42,6 +45,24 @@ type SendRequest struct {
 	Sizes []int64 `json:"sizes,omitempty"`
 	// IsBrief leaves out the fields of each [SendEvent.File] that only JSON output shows.
 	IsBrief bool `json:"brief,omitempty"`
+}
+
+// MarshalBinary implements [encoding.BinaryMarshaler]. JSON takes a tenth of the acceptance of a small file.
+func (r SendRequest) MarshalBinary() ([]byte, error) {
+	others, err := json.Marshal(SendRequest{SendOptions: r.SendOptions, IsBrief: r.IsBrief})
+	b := wire.AppendList(wire.AppendBytes(make([]byte, 0, 128*len(r.Sources)), others), r.Sources, func(b []byte, source Source) []byte {
+		return wire.AppendBytes(wire.AppendBytes(b, string(source.SourcePath)), string(source.Path))
+	})
+	return wire.AppendList(b, r.Sizes, wire.AppendSize), err
+}
+
+// UnmarshalBinary reverses [SendRequest.MarshalBinary].
+func (r *SendRequest) UnmarshalBinary(encoded []byte) error {
+	d := wire.NewDecoder(encoded)
+	err := json.Unmarshal(d.ReadBytes(), r)
+	r.Sources = wire.ReadList(d, func(d *wire.Decoder) Source { return Source{Path(d.ReadString()), Path(d.ReadString())} })
+	r.Sizes = wire.ReadList(d, (*wire.Decoder).ReadSize)
+	return errors.Join(err, d.Finish())
 }
 
 // SendEvent reports on Sources[Index]: its acceptance if File is set, its
@@ -82,23 +103,29 @@ func acceptFiles(ctx context.Context, node Node, request SendRequest, emit func(
 // acceptShortFiles returns the indexes of the sources that it has not accepted.
 func acceptShortFiles(ctx context.Context, node Node, request SendRequest, emit func(SendEvent) error) (remaining []int) {
 	isAccepted := make([]bool, len(request.Sources))
-	if len(request.Sizes) > 0 {
-		node.AcceptShortFiles(ctx, request, func(event SendEvent) {
-			for _, index := range event.Indexes {
-				isAccepted[index] = true
-			}
-			if event.File != nil {
-				isAccepted[event.Index] = true
-			}
-			_ = emit(event) // A broken connection ends ctx.
-		})
-	}
+	node.AcceptShortFiles(ctx, request, func(event SendEvent) {
+		for _, index := range event.Indexes {
+			isAccepted[index] = true
+		}
+		if event.File != nil {
+			isAccepted[event.Index] = true
+			request.shortenFile(event.File)
+		}
+		_ = emit(event) // A broken connection ends ctx.
+	})
 	for index := range request.Sources {
 		if !isAccepted[index] {
 			remaining = append(remaining, index)
 		}
 	}
 	return remaining
+}
+
+// shortenFile applies r.IsBrief.
+func (r *SendRequest) shortenFile(file *File) {
+	if r.IsBrief {
+		*file = File{ID: file.ID, Path: file.Path, SizeBytes: file.SizeBytes, State: file.State, Reason: file.Reason, Duplicate: file.Duplicate}
+	}
 }
 
 // acceptFile returns only the errors that end the whole request.
@@ -111,9 +138,7 @@ func acceptFile(ctx context.Context, node Node, request SendRequest, index int, 
 	})
 	switch {
 	case err == nil:
-		if request.IsBrief {
-			file = File{ID: file.ID, Path: file.Path, SizeBytes: file.SizeBytes, State: file.State, Reason: file.Reason, Duplicate: file.Duplicate}
-		}
+		request.shortenFile(&file)
 		return emit(SendEvent{Index: index, File: &file})
 	case errors.Is(err, ErrWrongRole) || ctx.Err() != nil:
 		return err

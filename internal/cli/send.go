@@ -19,6 +19,8 @@ const (
 	sendBatchSize = 4096
 	// A request starts while sendOverlapSize files of earlier ones are unfinished, so that the station is never idle.
 	sendOverlapSize = sendBatchSize
+	// maxListedBatchCount limits the memory of the files that are listed and not yet sent to about 50 MB.
+	maxListedBatchCount = 64
 )
 
 type sendFlags struct {
@@ -108,10 +110,11 @@ func announceSend(ctx context.Context, client *api.Client) (finish func()) {
 // A sourceWalk calls visit with each batch of sources.
 type sourceWalk func(visit func(sourceBatch)) error
 
-// sendSources sends each batch while the walk goes on. The walk never waits, so that the progress line soon has its totals.
+// sendSources sends each batch while the walk goes on. The walk is far ahead, so that the progress line soon has its totals.
 func sendSources(ctx context.Context, client *api.Client, options api.SendOptions, walk sourceWalk, report *sendReport) error {
 	unfinished := semaphore.NewWeighted(sendBatchSize + sendOverlapSize)
 	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxListedBatchCount)
 	previousStarted := make(chan struct{})
 	close(previousStarted)
 	var markerBatch sourceBatch

@@ -22,3 +22,29 @@ func TestSendRefusesAFileAndADirectoryWithOnePath(t *testing.T) {
 		}
 	}
 }
+
+func TestSendRemembersOnlyTheFilesThatCanCollide(t *testing.T) {
+	root := t.TempDir()
+	for _, path := range []string{"a/day/1", "b/day/1", "b/day/2", "c/other/1", "c/other/2"} {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(filepath.Join(root, path)), 0o700), os.WriteFile(filepath.Join(root, path), nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for name, test := range map[string]struct {
+		arguments                                          []string
+		root                                               string
+		expectedSources, expectedFailures, expectedEntries int
+	}{
+		"equal names":      {[]string{"a/day", "c/other", "b/day"}, "", 4, 1, 2},
+		"nested arguments": {[]string{"b/day/2", "c", "b"}, root, 4, 0, 2},
+		"the root itself":  {[]string{"a", "."}, root, 5, 0, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(root)
+			list, err := listSources(t.Context(), test.arguments, test.root, filepath.Join(root, "node"))
+			if err != nil || len(list.sources) != test.expectedSources || len(list.excluded) != test.expectedFailures || len(list.sourceByPath) != test.expectedEntries {
+				t.Errorf("listSources = %+v, %v, expected %+v", list, err, test)
+			}
+		})
+	}
+}

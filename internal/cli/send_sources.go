@@ -44,7 +44,12 @@ type sourceList struct {
 
 	ownDirectories config.OwnDirectories
 	secretFiles    []fs.FileInfo
-	sourceByPath   map[string]string
+	// sourceByPath has the arguments that are files, the databases of sidecars, and the files below overlapping arguments.
+	// No other file can collide, so the memory of a walk does not grow with its tree.
+	sourceByPath  map[string]string
+	isOverlapping bool // of the present argument
+	// physicalDirectories caches [filepath.EvalSymlinks] for the parents of arguments.
+	physicalDirectories map[string]string
 	// sourceByDirectory has one of the sources below each ancestor of a path.
 	sourceByDirectory map[string]string
 }
@@ -66,7 +71,7 @@ func walkSources(ctx context.Context, arguments []string, root, nodeDirectory st
 }
 
 func (l *sourceList) addArguments(ctx context.Context, arguments []string, root, nodeDirectory string) (err error) {
-	l.sourceByPath, l.sourceByDirectory = map[string]string{}, map[string]string{}
+	l.sourceByPath, l.sourceByDirectory, l.physicalDirectories = map[string]string{}, map[string]string{}, map[string]string{}
 	l.ownDirectories, _ = config.FindOwnDirectories(vfs.OS, nodeDirectory) // The request to the daemon reports a missing directory.
 	for _, name := range []string{identity.FileName, api.AccessFileName} {
 		if info, err := os.Stat(filepath.Join(nodeDirectory, name)); err == nil {
@@ -79,16 +84,35 @@ func (l *sourceList) addArguments(ctx context.Context, arguments []string, root,
 			return err
 		}
 	}
+	isOverlapping := findOverlappingPaths(paths)
 	for index, argument := range arguments {
-		absolutePath, path := absolutePaths[index], paths[index]
-		if sourcePath, err := l.locateSource(argument, absolutePath); err != nil {
+		path := paths[index]
+		l.isOverlapping = isOverlapping[path]
+		if sourcePath, info, err := l.locateSource(argument, absolutePaths[index]); err != nil {
 			l.excludePath(path, fleet.FileFailed, err.Error())
 		} else {
-			l.addTree(ctx, sourcePath, path, fleet.FileFailed)
+			l.addTree(ctx, sourcePath, path, info, fleet.FileFailed)
 		}
 	}
 	l.excludeSidecars()
 	return context.Cause(ctx)
+}
+
+// findOverlappingPaths returns those of paths that occur twice, or above or below another.
+func findOverlappingPaths(paths []string) (isOverlapping map[string]bool) {
+	isOverlapping = make(map[string]bool, len(paths))
+	for _, path := range paths {
+		_, isOverlapping[path] = isOverlapping[path]
+	}
+	for _, path := range paths {
+		for ancestor := path; ancestor != "."; {
+			ancestor = filepath.Dir(ancestor)
+			if _, isArgument := isOverlapping[ancestor]; isArgument {
+				isOverlapping[path], isOverlapping[ancestor] = true, true
+			}
+		}
+	}
+	return isOverlapping
 }
 
 // excludeSidecars skips each sidecar whose database is sent, and fails the others.
@@ -104,16 +128,26 @@ func (l *sourceList) excludeSidecars() {
 	}
 }
 
-// locateSource returns the path without links of the file that argument names.
-func (l *sourceList) locateSource(argument, absolutePath string) (string, error) {
+// locateSource returns the path without links of the file that argument names, and perhaps its attributes.
+func (l *sourceList) locateSource(argument, absolutePath string) (string, fs.FileInfo, error) {
+	if parent, name := filepath.Split(absolutePath); argument == filepath.Clean(argument) && !strings.Contains(argument, "..") {
+		if _, isKnown := l.physicalDirectories[parent]; !isKnown {
+			l.physicalDirectories[parent], _ = filepath.EvalSymlinks(parent) // The general case reports an error.
+		}
+		sourcePath := filepath.Join(l.physicalDirectories[parent], name)
+		if info, err := os.Lstat(sourcePath); err == nil && info.Mode().IsRegular() && filepath.IsAbs(sourcePath) {
+			return sourcePath, info, nil
+		}
+	}
 	info, err := os.Stat(argument)
 	if err == nil && info.IsDir() && !l.ownDirectories.Contains(info) { // addTree reports the others.
 		err = l.ownDirectories.CheckSource(vfs.OS, argument)
 	}
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
-	return filepath.EvalSymlinks(absolutePath)
+	sourcePath, err := filepath.EvalSymlinks(absolutePath)
+	return sourcePath, nil, err
 }
 
 // makeAbsolute is [filepath.Abs], except that ".." after a symbolic link means what it means to the kernel.
@@ -166,21 +200,30 @@ func resolveArgument(argument, root string) (absolutePath, path string, err erro
 }
 
 // addTree adds sourcePath and its descendants. specialState is the state of
-// sourcePath if it is of a type that cannot be sent.
-func (l *sourceList) addTree(ctx context.Context, sourcePath, path string, specialState fleet.FileState) {
-	info, err := os.Lstat(sourcePath)
+// sourcePath if it is of a type that cannot be sent, which is a failure only for an argument. info may be nil.
+func (l *sourceList) addTree(ctx context.Context, sourcePath, path string, info fs.FileInfo, specialState fleet.FileState) {
+	var err error
+	if info == nil {
+		info, err = os.Lstat(sourcePath)
+	}
+	isArgument := specialState == fleet.FileFailed
 	if err == nil && info.ModTime().After(l.newestModTime) {
 		l.newestModTime = info.ModTime()
 	}
 	switch {
 	case (err != nil || info.Mode().IsRegular()) && snapshot.IsSidecar(vfs.OS, sourcePath): // A journal can vanish at any time.
 		l.sidecars = append(l.sidecars, api.Source{SourcePath: api.Path(sourcePath), Path: api.Path(path)})
+		databasePath, _ := snapshot.CutSidecarSuffix(path)
+		databaseSourcePath, _ := snapshot.CutSidecarSuffix(sourcePath)
+		if database, err := os.Lstat(databaseSourcePath); err == nil && database.Mode().IsRegular() && !isArgument && !l.isOverlapping {
+			l.sourceByPath[databasePath] = databaseSourcePath
+		}
 	case err != nil:
 		l.excludePath(path, fleet.FileFailed, err.Error())
 	case slices.ContainsFunc(l.secretFiles, func(secret fs.FileInfo) bool { return os.SameFile(info, secret) }):
 		l.excludePath(path, specialState, "the node's own key")
 	case info.Mode().IsRegular():
-		l.addFile(sourcePath, path, info.Size())
+		l.addFile(sourcePath, path, info.Size(), isArgument || l.isOverlapping)
 	case info.Mode()&fs.ModeSymlink != 0:
 		l.excludePath(path, specialState, "symbolic link")
 	case !info.IsDir():
@@ -196,22 +239,21 @@ func (l *sourceList) addTree(ctx context.Context, sourcePath, path string, speci
 			l.excludePath(path, specialState, "a node directory or a copy of one")
 			return
 		}
+		// Joining cleans the whole path for each file.
+		sourcePrefix, prefix := strings.TrimSuffix(filepath.Join(sourcePath, "x"), "x"), strings.TrimSuffix(filepath.Join(path, "x"), "x")
 		for _, entry := range entries {
-			l.addTree(ctx, filepath.Join(sourcePath, entry.Name()), filepath.Join(path, entry.Name()), fleet.FileSkipped)
+			l.addTree(ctx, sourcePrefix+entry.Name(), prefix+entry.Name(), nil, fleet.FileSkipped)
 		}
 	}
 }
 
-func (l *sourceList) addFile(sourcePath, path string, sizeBytes int64) {
+// claimPath reports whether no earlier source conflicts with path.
+func (l *sourceList) claimPath(sourcePath, path string) bool {
 	if previous, found := l.sourceByPath[path]; found {
 		if previous != sourcePath {
 			l.excludePath(path, fleet.FileFailed, fmt.Sprintf("%q would get the same path as %q; pass a common --root", sourcePath, previous))
 		}
-		return
-	}
-	if err := manifest.ValidatePath(path); err != nil {
-		l.excludePath(path, fleet.FileFailed, err.Error())
-		return
+		return false
 	}
 	rival := l.sourceByDirectory[path]
 	for ancestor := range history.IterateAncestors(path) {
@@ -219,12 +261,22 @@ func (l *sourceList) addFile(sourcePath, path string, sizeBytes int64) {
 	}
 	if rival != "" {
 		l.excludePath(path, fleet.FileFailed, fmt.Sprintf("%q and %q would need one path as a file and as a directory; pass a common --root", sourcePath, rival))
-		return
+		return false
 	}
 	for ancestor := range history.IterateAncestors(path) {
 		l.sourceByDirectory[ancestor] = sourcePath
 	}
 	l.sourceByPath[path] = sourcePath
+	return true
+}
+
+func (l *sourceList) addFile(sourcePath, path string, sizeBytes int64, needsClaim bool) {
+	if err := manifest.ValidatePath(path); err != nil {
+		l.excludePath(path, fleet.FileFailed, err.Error())
+		return
+	} else if needsClaim && !l.claimPath(sourcePath, path) {
+		return
+	}
 	l.sources = append(l.sources, api.Source{SourcePath: api.Path(sourcePath), Path: api.Path(path)})
 	l.sizes = append(l.sizes, sizeBytes)
 	l.totalBytes += sizeBytes
