@@ -3,12 +3,14 @@ package station
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"courier/internal/api"
 	"courier/internal/station/store"
 	"courier/internal/storage/concurrency"
+	"courier/internal/storage/vfs"
 )
 
 const (
@@ -27,12 +29,16 @@ type burst struct {
 // AcceptShortFiles implements [role.Service].
 func (s *Service) AcceptShortFiles(ctx context.Context, request api.SendRequest, report func(api.SendEvent)) {
 	common, err := s.newRequest(request.SendOptions)
-	if err != nil {
+	if err != nil || len(request.Sources) < minBurstCount {
 		return
 	}
 	defer s.startActivity(&s.sends.acceptingCount)()
-	singleIndexes, bursts := divideShortSources(request, s.store.CountSingleRoom())
-	concurrency.RunEach(len(singleIndexes), singleIndexes, func(index int) error { // No burst is admitted before them.
+	isCompact := request.IsBrief && len(request.Sizes) > 0
+	if len(request.Sizes) == 0 { // A pushed upgrade leaves the previous command installed.
+		request.Sizes = s.measureSources(request.Sources)
+	}
+	singleIndexes, bursts := divideShortSources(request, s.store.CountSingleRoom(), s.hasFirstKey()) // Under a later key, a duplicate may need a new signature.
+	concurrency.RunEach(len(singleIndexes), singleIndexes, func(index int) error {                   // No burst is admitted before them.
 		if file, err := s.AcceptFile(ctx, request.Sources[index], request.SendOptions, nil); err == nil {
 			report(api.SendEvent{Index: index, File: &file})
 		}
@@ -52,16 +58,37 @@ func (s *Service) AcceptShortFiles(ctx context.Context, request api.SendRequest,
 			if s.store.AcceptBurst(ctx, common, b.files) {
 				isSlow.Store(true)
 			}
-			s.reportBurst(b, request.IsBrief, report)
+			s.reportBurst(b, common, isCompact, report)
 		})
 	}
 	workers.Wait()
 }
 
+// measureSources returns the sizes of as many of the first sources as it has had time for, with -1 for all but regular files.
+func (s *Service) measureSources(sources []api.Source) (sizes []int64) {
+	for part := range slices.Chunk(sources, store.MaxBurstCount) {
+		partSizes := make([]int64, len(part))
+		err := s.sourceFS.RunBriefly(string(part[0].SourcePath), func(fileSystem vfs.FS) error {
+			for index, source := range part {
+				partSizes[index] = -1
+				if info, err := fileSystem.Stat(string(source.SourcePath)); err == nil && info.Mode().IsRegular() {
+					partSizes[index] = info.Size()
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			break
+		}
+		sizes = append(sizes, partSizes...)
+	}
+	return sizes
+}
+
 func countBurstSlots() int64 { return int64(min(runtime.GOMAXPROCS(0), maxConcurrentBursts) + 2) }
 
 // divideShortSources returns the first singleCount short sources of request and bursts of the others, or nothing if those are few.
-func divideShortSources(request api.SendRequest, singleCount int) (singleIndexes []int, bursts []burst) {
+func divideShortSources(request api.SendRequest, singleCount int, mayBeDuplicate bool) (singleIndexes []int, bursts []burst) {
 	var burstBytes int64
 	for index, sizeBytes := range request.Sizes[:min(len(request.Sizes), len(request.Sources))] {
 		if sizeBytes < 0 || sizeBytes > store.MaxBurstFileBytes {
@@ -74,7 +101,7 @@ func divideShortSources(request api.SendRequest, singleCount int) (singleIndexes
 			bursts, burstBytes = append(bursts, burst{}), sizeBytes
 		}
 		last, source := &bursts[len(bursts)-1], request.Sources[index]
-		last.files = append(last.files, store.BurstFile{SourcePath: string(source.SourcePath), Path: string(source.Path), SizeBytes: sizeBytes})
+		last.files = append(last.files, store.BurstFile{SourcePath: string(source.SourcePath), Path: string(source.Path), SizeBytes: sizeBytes, MayBeDuplicate: mayBeDuplicate})
 		last.indexes = append(last.indexes, index)
 	}
 	if len(bursts) == 0 || len(bursts[0].files) < minBurstCount {
@@ -83,22 +110,22 @@ func divideShortSources(request api.SendRequest, singleCount int) (singleIndexes
 	return singleIndexes, bursts
 }
 
-func (s *Service) reportBurst(b burst, isBrief bool, report func(api.SendEvent)) {
-	var brief api.SendEvent
+// reportBurst reports all new files in one event if isCompact is true.
+func (s *Service) reportBurst(b burst, common store.Request, isCompact bool, report func(api.SendEvent)) {
+	var compact api.SendEvent
 	for position, file := range b.files {
-		if file.Accepted == nil {
-			continue
-		}
-		s.sends.newFileCount.Add(1)
-		s.refusals.removePath(file.Path)
-		if isBrief {
-			brief.Indexes, brief.IDs = append(brief.Indexes, b.indexes[position]), append(brief.IDs, file.Accepted.ID.String())
-		} else {
-			report(api.SendEvent{Index: b.indexes[position], File: new(s.describeFile(file.Accepted))})
+		switch {
+		case file.Accepted == nil:
+		case isCompact && !file.IsDuplicate:
+			s.refusals.removePath(file.Path)
+			compact.Indexes, compact.IDs = append(compact.Indexes, b.indexes[position]), append(compact.IDs, file.Accepted.ID.String())
+		default:
+			described := s.finishAcceptance(common, &store.Result{File: *file.Accepted, IsDuplicate: file.IsDuplicate})
+			report(api.SendEvent{Index: b.indexes[position], File: &described})
 		}
 	}
-	if len(brief.IDs) > 0 {
-		s.sends.renewWait()
-		report(brief)
+	if s.sends.renewWait(); len(compact.IDs) > 0 {
+		s.sends.newFileCount.Add(uint64(len(compact.IDs)))
+		report(compact)
 	}
 }

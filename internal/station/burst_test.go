@@ -59,3 +59,29 @@ func TestBurstsGiveWayToConcurrentReadsOnASlowSource(t *testing.T) {
 		})
 	}
 }
+
+func TestBurstAnswersACommandWithoutSizesFileByFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		station := roletest.NewFleet(t).StartNode("station", fleet.RoleStation, 1e9)
+		request := api.SendRequest{SendOptions: api.SendOptions{Priority: "normal"}, IsBrief: true, Sources: []api.Source{{SourcePath: "/", Path: "directory"}}}
+		for index := range 200 {
+			path := fmt.Sprint("/source-", index)
+			if err := vfs.WriteFileAtomic(station.Disk, path, []byte(path), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			request.Sources = append(request.Sources, api.Source{SourcePath: api.Path(path), Path: api.Path(path[1:])})
+		}
+		time.Sleep(time.Second) // The station learns its bundling conditions.
+		for _, isDuplicate := range []bool{false, true} {
+			var count atomic.Int64
+			station.AcceptShortFiles(t.Context(), request, func(event api.SendEvent) {
+				if count.Add(1); event.File == nil || event.File.Path != request.Sources[event.Index].Path || event.File.Duplicate != isDuplicate {
+					t.Errorf("event = %+v, expected the file of its index with duplicate=%t", event, isDuplicate)
+				}
+			})
+			if count.Load() != 200 {
+				t.Errorf("%d events, expected 200", count.Load())
+			}
+		}
+	})
+}

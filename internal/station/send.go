@@ -77,6 +77,11 @@ func (s *Service) acceptSource(ctx context.Context, source api.Source, options a
 	if err != nil {
 		return api.File{}, err
 	}
+	return s.finishAcceptance(request, &result), nil
+}
+
+// finishAcceptance counts and describes the result of request.
+func (s *Service) finishAcceptance(request store.Request, result *store.Result) api.File {
 	if !result.IsDuplicate {
 		s.sends.newFileCount.Add(1)
 	}
@@ -86,5 +91,5 @@ func (s *Service) acceptSource(ctx context.Context, source api.Source, options a
 	if !result.IsSettled() && (result.Priority != request.Priority || result.LossTolerance != request.LossTolerance) {
 		file.Reason = fmt.Sprintf("keeps priority %s and loss tolerance %d because of an earlier send", result.Priority, result.LossTolerance)
 	}
-	return file, nil
+	return file
 }

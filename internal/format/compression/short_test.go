@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
 func TestShortEncoderWritesThePayloadOfEncode(t *testing.T) {
-	ramp := make([]byte, 2000)
+	noise, ramp := generateNoise(rand.New(rand.NewPCG(3, 4)), 10_000), make([]byte, 2000)
 	for index := range ramp {
 		ramp[index] = byte(index * index / 700)
 	}
@@ -21,7 +22,8 @@ func TestShortEncoderWritesThePayloadOfEncode(t *testing.T) {
 			codec := NewCodec()
 			expected, err := codec.Encode(t.Context(), &expectedPayload, io.Discard, bytes.NewReader(test.content), int64(len(test.content)), nil)
 			var result Result
-			if err != nil || codec.UseShortEncoder(func(encoder ShortEncoder) { result, err = encoder.Encode(&payload, test.content, nil) }) != nil || err != nil {
+			contents := slices.Concat(noise[:len(noise)/2], test.content, noise[len(noise)/2:]) // A tenth of them can shrink.
+			if err != nil || codec.UseShortEncoder(contents, func(encoder ShortEncoder) { result, err = encoder.Encode(&payload, test.content, nil) }) != nil || err != nil {
 				t.Fatal(err)
 			}
 			if result != expected || !bytes.Equal(payload.Bytes(), expectedPayload.Bytes()) || result.Encoding.IsZero() == test.isCompressed {
@@ -29,14 +31,4 @@ func TestShortEncoderWritesThePayloadOfEncode(t *testing.T) {
 			}
 		})
 	}
-}
-
-func BenchmarkShortNoise(b *testing.B) {
-	const contentBytes, contentCount = 1000, 256
-	contents := generateNoise(rand.New(rand.NewPCG(1, 2)), contentBytes*contentCount)
-	_ = NewCodec().UseShortEncoder(func(encoder ShortEncoder) {
-		for index := 0; b.Loop(); index++ {
-			_, _ = encoder.Encode(io.Discard, contents[index%contentCount*contentBytes:][:contentBytes], nil)
-		}
-	})
 }

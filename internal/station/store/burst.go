@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"courier/internal/format/compression"
@@ -34,11 +35,16 @@ type BurstFile struct {
 	SizeBytes int64
 	// IsExpected, unless it is nil, must be true of the stamp under which the file is read.
 	IsExpected func(vfs.Stamp) bool
-	// Accepted is set by [Station.AcceptBurst] once the file is durable.
-	Accepted *File
+	// MayBeDuplicate also lets the burst recognize a file that was accepted earlier.
+	MayBeDuplicate bool
+
+	// Accepted is set by [Station.AcceptBurst] once the file is durable. IsDuplicate is [Result.IsDuplicate].
+	Accepted    *File
+	IsDuplicate bool
+	isNew       bool // the path has no version
 }
 
-// AcceptBurst is [Station.Accept] for as many of files as need nothing but a copy. They have the other fields of common, and
+// AcceptBurst is [Station.Accept] for as many of files as need nothing but a copy or a comparison. They have the other fields of common, and
 // must be within the limits of a burst. The caller passes each remaining file to Accept, which reports any error. isSlow
 // reports a source on which further bursts would waste time.
 func (s *Station) AcceptBurst(ctx context.Context, common Request, files []BurstFile) (isSlow bool) {
@@ -48,16 +54,21 @@ func (s *Station) AcceptBurst(ctx context.Context, common Request, files []Burst
 		paths[index] = files[index].Path
 		maxFileBytes = max(maxFileBytes, files[index].SizeBytes)
 	}
-	if maxFileBytes > min(MaxBurstFileBytes, s.inputs.MaxFileBytes) || !s.admitsMember(common.Priority, maxFileBytes) {
+	if maxFileBytes > min(MaxBurstFileBytes, s.inputs.MaxFileBytes) {
 		return false
 	}
+	admitsMembers := s.admitsMember(common.Priority, maxFileBytes)
 	indexes, unlockPaths := s.lockedPaths.TryLockEach(paths)
 	defer unlockPaths()
 	isNew, err := s.SelectNewPaths(paths)
+	if err != nil {
+		return false
+	}
 	selected := make([]*BurstFile, 0, len(files))
 	for _, index := range indexes {
-		if err == nil && isNew[index] && manifest.ValidatePath(paths[index]) == nil {
-			selected = append(selected, &files[index])
+		file := &files[index]
+		if file.isNew = isNew[index]; (file.isNew && admitsMembers || !file.isNew && file.MayBeDuplicate && !common.Again) && manifest.ValidatePath(file.Path) == nil {
+			selected = append(selected, file)
 		}
 	}
 	if len(selected) == 0 {
@@ -73,10 +84,24 @@ func (s *Station) AcceptBurst(ctx context.Context, common Request, files []Burst
 		return false
 	}
 	defer s.memory.smallFiles.Release(2 * totalBytes)
-	contents, release := s.inputs.ReadBurst(common.FS, shortSources)
-	defer release()
-	s.storeBurst(ctx, common, selected, contents)
-	return len(contents) < len(selected)
+	burst := s.inputs.ReadBurst(common.FS, shortSources)
+	defer burst.Release()
+	for index, content := range burst.Contents {
+		if file := selected[index]; !file.isNew && content.Info != nil {
+			s.compareBurstFile(ctx, common, file, content)
+			burst.Contents[index].Info = nil
+		}
+	}
+	s.storeBurst(ctx, common, selected, burst)
+	return len(burst.Contents) < len(selected)
+}
+
+func (s *Station) compareBurstFile(ctx context.Context, request Request, file *BurstFile, content ingest.ShortContent) {
+	request.SourcePath, request.Path = file.SourcePath, file.Path
+	a := &acceptance{Input: content.NewInput(ctx, request)}
+	if isDuplicate, err := s.compareWithLatest(a); isDuplicate && err == nil {
+		file.Accepted, file.IsDuplicate = &a.latest, true
+	}
 }
 
 // SelectNewPaths reports for most of paths that [Station.GetLatest] has no result, and for no others. It asks in the same order.
@@ -103,8 +128,8 @@ func (s *Station) SelectNewPaths(paths []string) (isNew []bool, _ error) {
 }
 
 // storeBurst commits the files that have a content, unless their whole size does not fit at once.
-func (s *Station) storeBurst(ctx context.Context, common Request, files []*BurstFile, contents []ingest.ShortContent) {
-	hasIncrements := s.countIncrements() > 0
+func (s *Station) storeBurst(ctx context.Context, common Request, files []*BurstFile, burst ingest.Burst) {
+	contents, hasIncrements := burst.Contents, s.countIncrements() > 0
 	var totalBytes int64
 	var newestModTime time.Time
 	for index, content := range contents {
@@ -118,6 +143,9 @@ func (s *Station) storeBurst(ctx context.Context, common Request, files []*Burst
 			newestModTime = stamp.ModTime // The burst leaves space to every waiter that one of its files would.
 		}
 	}
+	if !slices.ContainsFunc(contents, func(content ingest.ShortContent) bool { return content.Info != nil }) {
+		return
+	}
 	whole := &acceptance{Input: ingest.NewDerivedInput(ctx, common, nil, totalBytes, newestModTime)}
 	if isWhole, err := s.reserveWholeSize(whole); !isWhole || err != nil {
 		return
@@ -130,7 +158,7 @@ func (s *Station) storeBurst(ctx context.Context, common Request, files []*Burst
 	entries, stored := make([]directory.Entry, 0, len(contents)), make([]*BurstFile, 0, len(contents))
 	in := &ingest.Input{Request: common, Context: ctx}
 	a := &acceptance{Input: in, isMember: true}
-	err := s.codec.UseShortEncoder(func(encoder compression.ShortEncoder) {
+	err := s.codec.UseShortEncoder(burst.Data, func(encoder compression.ShortEncoder) {
 		for index, content := range contents {
 			if content.Info == nil || ctx.Err() != nil {
 				continue

@@ -114,3 +114,23 @@ func TestFaultsDuringABurst(t *testing.T) {
 		return trial.acknowledgeFiles(s, "b")
 	})
 }
+
+func TestBurstRecognizesOnlyUnchangedDuplicates(t *testing.T) {
+	f := newMemberFixture(t)
+	settled, pending := f.acceptMembers("settled", 1, 100)[0], f.acceptMembers("pending", 2, 100)[0]
+	f.acknowledgeFiles(settled)
+	f.writeSources(100, "new")
+	requireNoError(t, writeSource(f.memory, "pending-001", generateContent("other", 100)))
+	files := newBurst(f.contents, "settled-000", "pending-000", "pending-001", "new")
+	for index := range files {
+		files[index].MayBeDuplicate = true
+	}
+	f.requireBurstResult(files, "settled-000", "pending-000", "new")
+	if files[0].Accepted.ID != settled.ID || files[1].Accepted.ID != pending.ID || !files[0].IsDuplicate || !files[1].IsDuplicate || files[3].IsDuplicate {
+		t.Errorf("files = %+v, expected duplicates of %s and %s, and a new file", files, settled.ID, pending.ID)
+	}
+	files[1].Accepted = nil
+	if f.AcceptBurst(t.Context(), Request{LossTolerance: 9}, files[1:2]); files[1].Accepted != nil {
+		t.Errorf("a burst returned %+v, expected it to leave a file whose loss tolerance rises", files[1].Accepted)
+	}
+}

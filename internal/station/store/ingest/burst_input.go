@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"io/fs"
 	"time"
 
@@ -32,27 +33,41 @@ type ShortContent struct {
 	Info fs.FileInfo
 }
 
-// ReadBurst returns the contents of as many of the first sources as it has had time for. They are valid until release.
-// An abandoned read keeps sources, so the caller must not change them.
-func (o *Opener) ReadBurst(sourceFS vfs.FS, sources []ShortSource) (_ []ShortContent, release func()) {
+// NewInput returns the content as the input of request.
+func (c ShortContent) NewInput(ctx context.Context, request Request) *Input {
+	return &Input{Request: request, Context: ctx, File: &shortFile{content: c.Data, Info: c.Info}, Info: c.Info}
+}
+
+// Burst is the result of [Opener.ReadBurst].
+type Burst struct {
+	// Contents belong to as many of the first sources as there was time for.
+	Contents []ShortContent
+	// Data is the concatenation of their bytes.
+	Data []byte
+}
+
+// Release ends the use of the contents.
+func (b Burst) Release() { buffer.Release(b.Data) }
+
+// ReadBurst reads sources in order. An abandoned read keeps sources, so the caller must not change them.
+func (o *Opener) ReadBurst(sourceFS vfs.FS, sources []ShortSource) Burst {
 	var totalBytes, maxBytes int64
 	for _, source := range sources {
 		totalBytes, maxBytes = totalBytes+source.SizeBytes, max(maxBytes, source.SizeBytes)
 	}
-	contents, memory := make([]ShortContent, 0, len(sources)), buffer.Acquire(int(totalBytes+maxBytes+1))
+	b := Burst{make([]ShortContent, 0, len(sources)), buffer.Acquire(int(totalBytes + maxBytes + 1))[:0]}
 	err := o.runBriefly(sourceFS, sources[0].Path, func(fileSystem vfs.FS) {
-		reader, free, start := vfs.NewShortReader(fileSystem), memory, time.Now()
+		reader, start := vfs.NewShortReader(fileSystem), time.Now()
 		defer reader.Close()
 		for index := 0; index < len(sources) && time.Since(start) < maxBurstReadTime; index++ {
-			sizeBytes := sources[index].SizeBytes
-			data, info := readShortFile(reader, sources[index].Path, nil, free[:2*sizeBytes+1])
-			contents, free = append(contents, ShortContent{data, info}), free[sizeBytes:]
+			content := readShortFile(reader, sources[index].Path, nil, b.Data[len(b.Data):][:2*sources[index].SizeBytes+1])
+			b.Contents, b.Data = append(b.Contents, content), b.Data[:len(b.Data)+len(content.Data)]
 		}
 	})
 	if err != nil {
-		return nil, func() {} // The read may still fill memory.
+		return Burst{} // The read may still fill b.
 	}
-	return contents, func() { buffer.Release(memory) }
+	return b
 }
 
 func (o *Opener) runBriefly(sourceFS vfs.FS, path string, operation func(vfs.FS)) error {

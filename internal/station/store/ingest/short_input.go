@@ -33,7 +33,7 @@ func (o *Opener) readShortInput(ctx context.Context, request Request) (_ *Input,
 		return nil, nil
 	}
 	request.FS = o.getSourceFS(request.FS)
-	var file *shortFile
+	var content ShortContent
 	read := func(fileSystem vfs.FS) error {
 		info, err := request.Expected, error(nil)
 		if info == nil { // Opening a device can have effects.
@@ -42,9 +42,7 @@ func (o *Opener) readShortInput(ctx context.Context, request Request) (_ *Input,
 		if err == nil && info.Mode().IsRegular() && info.Size() <= MaxShortInputBytes {
 			reader := vfs.NewShortReader(fileSystem)
 			defer reader.Close()
-			if content, after := readShortFile(reader, request.SourcePath, request.Expected, make([]byte, 2*info.Size()+1)); after != nil {
-				file = &shortFile{content: content, Info: after}
-			}
+			content = readShortFile(reader, request.SourcePath, request.Expected, make([]byte, 2*info.Size()+1))
 		}
 		return nil
 	}
@@ -53,10 +51,10 @@ func (o *Opener) readShortInput(ctx context.Context, request Request) (_ *Input,
 	} else {
 		err = read(request.FS)
 	}
-	if err != nil || file == nil || file.Info.Size() > o.MaxFileBytes {
+	if err != nil || content.Info == nil || content.Info.Size() > o.MaxFileBytes {
 		return nil, err
 	}
-	return &Input{Request: request, Context: ctx, File: file, Info: file.Info}, nil
+	return content.NewInput(ctx, request), nil
 }
 
 // getSourceFS resolves [Request.FS].
@@ -84,33 +82,33 @@ func (in *Input) ReleaseProcessor() {
 }
 
 // readShortFile reads a regular file into the start of memory, which has twice its size and one byte. A caller that passes
-// expected has looked for a writer since. info is nil after any error, which the ordinary way of reading then reports.
-func readShortFile(reader *vfs.ShortReader, path string, expected fs.FileInfo, memory []byte) (content []byte, info fs.FileInfo) {
+// expected has looked for a writer since. The result is zero after any error, which the ordinary way of reading then reports.
+func readShortFile(reader *vfs.ShortReader, path string, expected fs.FileInfo, memory []byte) ShortContent {
 	file, err := reader.OpenFile(path)
 	if err != nil {
-		return nil, nil
+		return ShortContent{}
 	}
 	defer file.Close()
 	before, sizeBytes := expected, len(memory)/2
 	if before == nil {
 		if before, err = file.Stat(); err != nil || !before.Mode().IsRegular() || before.Size() != int64(sizeBytes) || file.HasWriter() {
-			return nil, nil
+			return ShortContent{}
 		}
 	}
 	// A write through a mapping can leave the stamp as it is, so the content is read twice. Files in /proc, and cached
 	// attributes on network file systems, understate the size, so the second read asks for one more byte.
 	first, second := memory[:sizeBytes:sizeBytes], memory[sizeBytes:]
 	if readBytes, err := file.ReadStart(first); err != nil || readBytes < sizeBytes || snapshot.HasMagic(first) {
-		return nil, nil
+		return ShortContent{}
 	}
 	if readBytes, err := file.ReadStart(second); err != nil || !bytes.Equal(first, second[:readBytes]) {
-		return nil, nil
+		return ShortContent{}
 	}
 	after, err := file.Stat()
 	if err != nil || vfs.GetStamp(before) != vfs.GetStamp(after) {
-		return nil, nil
+		return ShortContent{}
 	}
-	return first, after
+	return ShortContent{first, after}
 }
 
 // shortFile is the content that a source had under the stamp of info.
