@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
 )
 
@@ -26,6 +27,8 @@ const (
 	DefaultPackBytes = 256 << 20
 
 	fileNameFormat = "%08x.pack"
+	// maxStreamMemoryBytes bounds the large buffers of all writers. Three streams at a time get the largest.
+	maxStreamMemoryBytes = 28 << 20
 )
 
 // Options configures a [Heap].
@@ -42,8 +45,9 @@ type Options struct {
 // Heap is a directory of pack files. It is safe for concurrent use. It keeps files open only on
 // behalf of a [Writer] or a [Reader], so it needs no Close.
 type Heap struct {
-	options   Options
-	syncMutex sync.Mutex // serializes Sync; taken before mutex
+	options      Options
+	streamMemory *buffer.Account
+	syncMutex    sync.Mutex // serializes Sync; taken before mutex
 
 	mutex              sync.Mutex
 	packs              []*packFile // in allocation order
@@ -86,6 +90,7 @@ func Open(options Options) (*Heap, error) {
 		return nil, err
 	}
 	h := &Heap{options: options, packsByID: map[uint32]*packFile{}, needsTrim: true, needsDirectorySync: true}
+	h.streamMemory = buffer.NewBudget(maxStreamMemoryBytes).OpenAccount(0, maxStreamMemoryBytes)
 	for _, entry := range entries {
 		var id uint32
 		if _, err := fmt.Sscanf(entry.Name(), fileNameFormat, &id); err != nil || entry.Name() != filepath.Base(h.getPath(id)) {

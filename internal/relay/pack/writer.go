@@ -117,6 +117,7 @@ func (w *Writer) openStream(extent Extent) error {
 		w.stream, h.idleStream = idle, nil
 	} else {
 		w.stream = &stream{output: vfs.NewBulkWriter(pack.file, int64(extent.Offset)), packID: pack.id}
+		w.stream.output.Memory = h.streamMemory
 	}
 	return nil
 }
