@@ -99,6 +99,9 @@ func (l *Ledger) removeFeeds(a *author, isSelected func(*feed) bool) {
 	a.feeds = slices.DeleteFunc(slices.Clone(previous), isSelected)
 	for _, f := range previous {
 		if isSelected(f) {
+			if f == a.reports {
+				a.reports = nil
+			}
 			l.indexStation(a, f.station)
 		}
 	}

@@ -114,7 +114,7 @@ func (l *Ledger) IterateMentionedFiles(station fleet.NodeID) iter.Seq[manifest.F
 		if profile.Role != fleet.RoleBase {
 			continue
 		}
-		for key, record := range l.authorByID[node].hints {
+		for key, record := range l.authorByID[node].subjectHints {
 			if key.subject.Station == station {
 				records = append(records, record)
 			}

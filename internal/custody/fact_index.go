@@ -1,9 +1,8 @@
 package custody
 
 import (
-	"cmp"
+	"math"
 	"slices"
-	"sort"
 
 	"courier/internal/fleet"
 )
@@ -47,10 +46,15 @@ func (l *Ledger) Facts() []*Record { return l.facts }
 // ListAcks returns the part of [Ledger.Facts] that has the acks of station.
 func (l *Ledger) ListAcks(station fleet.NodeID) []*Record { return l.listFactsAbout(KindAck, station) }
 
+// factKey orders facts by kind and subject.
+type factKey uint64
+
+func newFactKey(kind Kind, subject fleet.NodeID) factKey { return factKey(kind)<<32 | factKey(subject) }
+
 // listFacts returns the part of [Ledger.Facts] that has one kind.
 func (l *Ledger) listFacts(kind Kind) []*Record {
-	start := sort.Search(len(l.facts), func(i int) bool { return l.facts[i].kind >= kind })
-	end := sort.Search(len(l.facts), func(i int) bool { return l.facts[i].kind > kind })
+	start, _ := slices.BinarySearch(l.factKeys, newFactKey(kind, 0))
+	end, _ := slices.BinarySearch(l.factKeys, newFactKey(kind, math.MaxUint32)+1)
 	return l.facts[start:end]
 }
 
@@ -63,10 +67,9 @@ func (l *Ledger) iterateFactKinds(yield func(Kind) bool) {
 
 // locateFacts returns the bounds of the facts of one kind and subject.
 func (l *Ledger) locateFacts(kind Kind, subject fleet.NodeID) (start, end int) {
-	start = sort.Search(len(l.facts), func(i int) bool {
-		return cmp.Or(cmp.Compare(l.facts[i].kind, kind), cmp.Compare(l.facts[i].subject, subject)) >= 0
-	})
-	for end = start; end < len(l.facts) && l.facts[end].kind == kind && l.facts[end].subject == subject; {
+	key := newFactKey(kind, subject)
+	start, _ = slices.BinarySearch(l.factKeys, key)
+	for end = start; end < len(l.factKeys) && l.factKeys[end] == key; {
 		end++
 	}
 	return start, end
@@ -127,10 +130,10 @@ func (l *Ledger) replaceFacts(redundant []*Record, record *Record) {
 			l.facts[index] = record
 			return
 		}
-		l.facts = slices.Delete(l.facts, index, index+1)
+		l.facts, l.factKeys = slices.Delete(l.facts, index, index+1), slices.Delete(l.factKeys, index, index+1)
 	}
 	_, end := l.locateFacts(record.kind, record.subject)
-	l.facts = slices.Insert(l.facts, end, record)
+	l.facts, l.factKeys = slices.Insert(l.facts, end, record), slices.Insert(l.factKeys, end, newFactKey(record.kind, record.subject))
 }
 
 func (l *Ledger) mergeFact(record *Record, fact Fact) {

@@ -58,6 +58,8 @@ func (f *feed) removeRecord(record *Record) {
 	}
 }
 
+func (f *feed) hasEntries() bool { return len(f.entries) > 0 }
+
 func (f *feed) iterateRecords(yield func(*Record) bool) {
 	for _, entry := range f.entries {
 		if !yield(entry.record) {

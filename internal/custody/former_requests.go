@@ -27,6 +27,6 @@ func (a *author) retainRequests() {
 
 // listFormerRequests returns a.formerRequests, after removing the records that the newest incarnation has replaced.
 func (a *author) listFormerRequests() []*Record {
-	a.formerRequests = slices.DeleteFunc(a.formerRequests, func(record *Record) bool { return a.hints[getHintKey(record)] != nil })
+	a.formerRequests = slices.DeleteFunc(a.formerRequests, func(record *Record) bool { return a.findHint(getHintKey(record)) != nil })
 	return a.formerRequests
 }

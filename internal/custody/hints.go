@@ -14,8 +14,10 @@ type author struct {
 	id          fleet.NodeID
 	incarnation Incarnation
 	feeds       []*feed // ascending by station
-	hints       map[hintKey]*Record
-	profile     *Profile // the one in hints, which is read far more often than the others
+	// subjectHints indexes the hints that have a subject. Most authors have only reports, and it is then nil.
+	subjectHints map[hintKey]*Record
+	reports      *feed    // the feed about station 0, or nil
+	profile      *Profile // the one in reports, which is read far more often than the others
 	// hasRefused reports that this node has skipped or dropped a hint since it last had room for those of the author.
 	hasRefused bool
 	hintBytes  int // zero for this node, whose hints have no limit
@@ -33,7 +35,22 @@ type hintKey struct {
 }
 
 func getHintKey(record *Record) hintKey {
-	return hintKey{record.Body.(Hint).Subject(), record.Body.Kind()}
+	return hintKey{record.Body.(Hint).Subject(), record.kind}
+}
+
+// findHint returns nil if there is none.
+func (a *author) findHint(key hintKey) *Record {
+	if key.subject != (Chunk{}) {
+		return a.subjectHints[key]
+	}
+	if a.reports != nil {
+		for _, entry := range a.reports.entries {
+			if entry.record.kind == key.kind && entry.record.Body.(Hint).Subject() == key.subject {
+				return entry.record
+			}
+		}
+	}
+	return nil
 }
 
 func (a *author) hasRole(role fleet.Role) bool { return a.profile != nil && a.profile.Role == role }
@@ -44,6 +61,9 @@ func (a *author) searchFeed(station fleet.NodeID) (index int, isFound bool) {
 
 // findFeed returns nil if there is none.
 func (a *author) findFeed(station fleet.NodeID) *feed {
+	if station == 0 {
+		return a.reports
+	}
 	if index, isFound := a.searchFeed(station); isFound {
 		return a.feeds[index]
 	}
@@ -61,7 +81,9 @@ func (l *Ledger) ensureFeed(a *author, station fleet.NodeID) *feed {
 		}
 	}
 	index, _ := a.searchFeed(station)
-	a.feeds = slices.Insert(a.feeds, index, &feed{station: station})
+	if a.feeds = slices.Insert(a.feeds, index, &feed{station: station}); station == 0 {
+		a.reports = a.feeds[0]
+	}
 	l.indexStation(a, station)
 	return a.feeds[index]
 }
@@ -69,7 +91,7 @@ func (l *Ledger) ensureFeed(a *author, station fleet.NodeID) *feed {
 func (l *Ledger) ensureAuthor(id fleet.NodeID) *author {
 	a := l.authorByID[id]
 	if a == nil {
-		a = &author{id: id, hints: map[hintKey]*Record{}}
+		a = &author{id: id}
 		l.authorByID[id] = a
 		l.authors = setMembership(l.authors, a, true)
 		l.indexProfile(a, nil)
@@ -84,7 +106,7 @@ func (l *Ledger) GetEpoch() fleet.Epoch { return l.self.incarnation.Epoch }
 // GetHint returns a node's hint of one kind and subject, or nil.
 func (l *Ledger) GetHint(node fleet.NodeID, kind Kind, subject Chunk) Body {
 	if a := l.authorByID[node]; a != nil {
-		if record := a.hints[hintKey{subject, kind}]; record != nil {
+		if record := a.findHint(hintKey{subject, kind}); record != nil {
 			return record.Body
 		}
 	}
@@ -244,7 +266,7 @@ func (l *Ledger) resetAuthor(a *author, incarnation Incarnation) {
 
 func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
 	key := getHintKey(record)
-	previous := a.hints[key]
+	previous := a.findHint(key)
 	if previous != nil && previous.Version.Counter >= record.Version.Counter {
 		return
 	}
@@ -284,8 +306,16 @@ func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
 		addedBytes := estimateMemory(added) - estimateMemory(removed)
 		a.hintBytes, l.hintBytes = a.hintBytes+addedBytes, l.hintBytes+addedBytes
 	}
-	if a.hints[key] = added; added == nil {
-		delete(a.hints, key)
+	switch {
+	case key.subject == Chunk{}:
+	case added == nil:
+		if delete(a.subjectHints, key); len(a.subjectHints) == 0 {
+			a.subjectHints = nil
+		}
+	case a.subjectHints == nil:
+		a.subjectHints = map[hintKey]*Record{key: added}
+	default:
+		a.subjectHints[key] = added
 	}
 	if added != nil {
 		switch added.Body.(type) {

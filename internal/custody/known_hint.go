@@ -2,14 +2,20 @@ package custody
 
 import "courier/internal/fleet"
 
-// HasHint reports whether record is a hint of a relay or a station that the ledger has or has superseded, so that merging it
-// changes nothing. A catalogue never counts, because the ledger retains some of its earlier versions.
+// HasHint reports whether record is a hint that the ledger has, has superseded or would drop at once, so that it needs neither a
+// check of its signature nor a merge. A base examines every record of a base, and keeps some obsolete catalogues.
 func (l *Ledger) HasHint(record *Record) bool {
+	hint, isHint := record.Body.(Hint)
 	a := l.authorByID[record.Author]
-	if _, isHint := record.Body.(Hint); !isHint || a == nil || a == l.self || record.Body.Kind() == KindCatalogue {
+	if !isHint || a == nil || a == l.self || a.profile == nil || record.Version.Incarnation != a.incarnation {
 		return false
 	}
-	stored := a.hints[getHintKey(record)]
-	return (a.hasRole(fleet.RoleRelay) || a.hasRole(fleet.RoleStation)) && stored != nil &&
-		record.Version.Incarnation == a.incarnation && record.Version.Counter <= stored.Version.Counter
+	isObsolete := hint.isObsolete(l.settled.IDSet)
+	if l.self.hasRole(fleet.RoleBase) && (a.hasRole(fleet.RoleBase) || isObsolete && hint.Kind() == KindCatalogue) {
+		return false
+	}
+	if stored := a.findHint(getHintKey(record)); stored != nil {
+		return record.Version.Counter <= stored.Version.Counter
+	}
+	return isObsolete
 }

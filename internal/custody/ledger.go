@@ -24,6 +24,7 @@ type Ledger struct {
 	signer manifest.Signer
 
 	facts              []*Record // ascending by kind and subject
+	factKeys           []factKey // parallel to facts, so that a search reads no record
 	delivered, settled growingSet
 	archival           archivalIndex
 	marks              map[fleet.NodeID]Mark

@@ -43,13 +43,13 @@ func (r *Record) appendPacked(b []byte) []byte {
 	for file := range h.All() {
 		files, b = append(files, file), append(b, file.Outline.sizeClass)
 	}
-	b = appendRuns(b, files, func(file *Holding) irregularHolding { return irregularHolding{file.Indexes, file.ExtraCount} },
+	b = appendRuns(b, files, func(file Holding) irregularHolding { return irregularHolding{file.Indexes, file.ExtraCount} },
 		func(b []byte, held irregularHolding) []byte {
 			return piece.AppendIndexSet(append(b, held.extraCount), held.indexes)
 		})
-	b = appendRuns(b, files, func(file *Holding) uint8 { return file.Outline.K }, func(b []byte, k uint8) []byte { return append(b, k) })
+	b = appendRuns(b, files, func(file Holding) uint8 { return file.Outline.K }, func(b []byte, k uint8) []byte { return append(b, k) })
 	var previous uint32
-	b = appendRuns(b, files, func(file *Holding) uint32 { return file.Outline.getTick() }, func(b []byte, tick uint32) []byte {
+	b = appendRuns(b, files, func(file Holding) uint32 { return file.Outline.getTick() }, func(b []byte, tick uint32) []byte {
 		b, previous = wire.AppendVarint(b, int64(int32(tick-previous))), tick
 		return b
 	})
@@ -57,10 +57,10 @@ func (r *Record) appendPacked(b []byte) []byte {
 }
 
 // appendRuns appends each run of files with one value as its length less one, and that value.
-func appendRuns[V comparable](b []byte, files []Holding, getValue func(*Holding) V, appendValue func([]byte, V) []byte) []byte {
+func appendRuns[V comparable](b []byte, files []Holding, getValue func(Holding) V, appendValue func([]byte, V) []byte) []byte {
 	for len(files) > 0 {
-		value, count := getValue(&files[0]), 1
-		for count < len(files) && getValue(&files[count]) == value {
+		value, count := getValue(files[0]), 1
+		for count < len(files) && getValue(files[count]) == value {
 			count++
 		}
 		b, files = appendValue(append(b, byte(count-1)), value), files[count:]
@@ -68,19 +68,14 @@ func appendRuns[V comparable](b []byte, files []Holding, getValue func(*Holding)
 	return b
 }
 
-// readRuns reverses appendRuns. readValue returns a function that sets the value of a file.
-func readRuns(d *wire.Decoder, files []Holding, readValue func() func(*Holding)) {
-	for len(files) > 0 && d.Err() == nil {
-		count, setValue := 1+int(d.ReadUint8()), readValue()
-		if count > len(files) {
-			d.Failf("a run of %d files exceeds the remaining %d", count, len(files))
-			return
-		}
-		for index := range files[:count] {
-			setValue(&files[index])
-		}
-		files = files[count:]
+// readRun reads the length of a run of appendRuns, and splits files after it.
+func readRun(d *wire.Decoder, files []Holding) (run, rest []Holding) {
+	count := 1 + int(d.ReadUint8())
+	if count > len(files) {
+		d.Failf("a run of %d files exceeds the remaining %d", count, len(files))
+		return nil, nil
 	}
+	return files[:count], files[count:]
 }
 
 func readPackedHoldings(d *wire.Decoder) Body {
@@ -90,19 +85,28 @@ func readPackedHoldings(d *wire.Decoder) Body {
 			d.Failf("file offset %d exceeds the maximum %d", offset, maxOffset)
 		}
 	}
-	readRuns(d, files, func() func(*Holding) {
+	var run []Holding
+	for rest := files; len(rest) > 0; {
+		run, rest = readRun(d, rest)
 		extraCount, indexes := d.ReadUint8(), piece.ReadIndexSet(d)
-		return func(file *Holding) { file.ExtraCount, file.Indexes = extraCount, indexes }
-	})
-	readRuns(d, files, func() func(*Holding) {
+		for index := range run {
+			run[index].ExtraCount, run[index].Indexes = extraCount, indexes
+		}
+	}
+	for rest := files; len(rest) > 0; {
+		run, rest = readRun(d, rest)
 		k := d.ReadUint8()
-		return func(file *Holding) { file.Outline.K = k }
-	})
-	var tick uint32
-	readRuns(d, files, func() func(*Holding) {
+		for index := range run {
+			run[index].Outline.K = k
+		}
+	}
+	for rest, tick := files, uint32(0); len(rest) > 0; {
+		run, rest = readRun(d, rest)
 		tick += uint32(d.ReadVarint())
-		return func(file *Holding) { file.Outline.setTick(tick) }
-	})
+		for index := range run {
+			run[index].Outline.setTick(tick)
+		}
+	}
 	h := NewHoldings(chunk, files)
 	h.maxOffset = maxOffset
 	return h

@@ -31,6 +31,7 @@ func (l *Ledger) PurgeAuthor(node fleet.NodeID, isRevoked func(*Record) bool) bo
 func (l *Ledger) removeFacts(isRemoved func(*Record) bool) {
 	var kept, removed []*Record
 	clear(l.marks)
+	l.factKeys = nil
 	l.archival = archivalIndex{}
 	l.settled = growingSet{l.delivered.takeSnapshot(), true}
 	for _, record := range l.facts {
@@ -38,7 +39,7 @@ func (l *Ledger) removeFacts(isRemoved func(*Record) bool) {
 			removed = append(removed, record)
 			continue
 		}
-		kept = append(kept, record)
+		kept, l.factKeys = append(kept, record), append(l.factKeys, newFactKey(record.kind, record.subject))
 		switch fact := record.Body.(type) {
 		case *Archival:
 			l.archival.addStatement(record)

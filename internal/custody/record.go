@@ -178,7 +178,7 @@ type Record struct {
 	sizeBytes int32
 	// packedBytes is 0 unless [Record.Pack] differs from [Record.Encode].
 	packedBytes int32
-	// The remaining fields are set in a fact.
+	// factID and subject are set in a fact.
 	factID  factID
 	subject fleet.NodeID
 	kind    Kind
@@ -200,7 +200,7 @@ func newRecord(author fleet.NodeID, version Version, body Body, signer manifest.
 		message, signature := record.SplitSignature()
 		copy(signature, signer.Sign(message))
 	}
-	record.setFactKeys()
+	record.setKeys()
 	return record
 }
 
@@ -235,7 +235,7 @@ func DecodeRecord(encoded []byte) (*Record, error) {
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("decode record of kind %d: %w", kind, err)
 	}
-	record.setFactKeys()
+	record.setKeys()
 	return record, nil
 }
 
@@ -284,9 +284,9 @@ func (r *Record) SplitSignature() (message, signature []byte) {
 	return append([]byte("courier record\x00"), encoded[:offset]...), encoded[offset:]
 }
 
-func (r *Record) setFactKeys() {
-	if r.IsFact() {
+func (r *Record) setKeys() {
+	if r.kind = r.Body.Kind(); r.IsFact() {
 		digest := sha256.Sum256(r.encoded[:len(r.encoded)-manifest.SignatureBytes])
-		r.factID, r.kind, r.subject = factID(binary.BigEndian.Uint64(digest[:])), r.Body.Kind(), findFactSubject(r.Author, r.Body)
+		r.factID, r.subject = factID(binary.BigEndian.Uint64(digest[:])), findFactSubject(r.Author, r.Body)
 	}
 }

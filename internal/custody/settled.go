@@ -49,7 +49,7 @@ func (l *Ledger) listHintsAbout(ranges rangeList) (records []*Record) {
 	station := ranges.getStation()
 	maxChunkCount := len(l.holders)
 	if a := l.authorByID[station]; a != nil {
-		maxChunkCount += len(a.hints)
+		maxChunkCount += len(a.subjectHints)
 	}
 	if maxChunkCount == 0 {
 		return nil
@@ -75,7 +75,7 @@ func (l *Ledger) listHintsAbout(ranges rangeList) (records []*Record) {
 func (l *Ledger) appendCatalogues(records []*Record, chunk Chunk) []*Record {
 	a := l.authorByID[chunk.Station]
 	for offset := 0; a != nil && offset < ChunkSize; offset += CatalogueRangeSize {
-		if record := a.hints[hintKey{Chunk(chunk.FileID(uint8(offset))), KindCatalogue}]; record != nil {
+		if record := a.subjectHints[hintKey{Chunk(chunk.FileID(uint8(offset))), KindCatalogue}]; record != nil {
 			records = append(records, record)
 		}
 	}

@@ -31,7 +31,7 @@ func (l *Ledger) ExportShortAck(station fleet.NodeID, now fleet.Time, maxBytes i
 		short.Stations = []fleet.NodeID{station}
 	}
 	l.PublishProfile(short)
-	message := wire.AppendBytes([]byte{shortAckVersion}, l.self.hints[hintKey{kind: KindProfile}].Encode())
+	message := wire.AppendBytes([]byte{shortAckVersion}, l.self.findHint(hintKey{kind: KindProfile}).Encode())
 	l.Publish(&profile) // Relays still get the visits.
 
 	emptyAckBytes := NewFact(l.self.id, &Ack{}, nil).SizeBytes()
@@ -83,5 +83,5 @@ func DecodeShortAck(message []byte) ([]*Record, error) {
 // IsFromNewerRun reports whether merging the hint in record would discard the known hints of its author.
 func (l *Ledger) IsFromNewerRun(record *Record) bool {
 	a := l.authorByID[record.Author]
-	return !record.IsFact() && a != nil && len(a.hints) > 0 && record.Version.compare(a.incarnation) > 0
+	return !record.IsFact() && a != nil && slices.ContainsFunc(a.feeds, (*feed).hasEntries) && record.Version.compare(a.incarnation) > 0
 }

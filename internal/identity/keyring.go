@@ -29,6 +29,8 @@ type Keyring struct {
 	mutex   sync.RWMutex
 	nodes   map[fleet.NodeID]nodeKeys
 	changed chan struct{}
+	// withdrawn has the nodes with a revocation or with several keys. It is only appended to.
+	withdrawn []fleet.NodeID
 }
 
 // nodeKeys is what is known of one node. Its slices are replaced, never modified.
@@ -72,8 +74,18 @@ func (k *Keyring) updateKeys(node fleet.NodeID, update func(*nodeKeys)) {
 	keys := k.nodes[node]
 	update(&keys)
 	k.nodes[node] = keys
+	if (len(keys.revocations) > 0 || len(keys.certificates) > 1) && !slices.Contains(k.withdrawn, node) {
+		k.withdrawn = append(k.withdrawn, node)
+	}
 	close(k.changed)
 	k.changed = make(chan struct{})
+}
+
+// ListNodesWithWithdrawnKeys returns the nodes of which a key may be revoked or superseded. The slice is immutable.
+func (k *Keyring) ListNodesWithWithdrawnKeys() []fleet.NodeID {
+	k.mutex.RLock()
+	defer k.mutex.RUnlock()
+	return slices.Clip(k.withdrawn)
 }
 
 // WatchChanges returns a channel that is closed when a certificate or a revocation is added.
