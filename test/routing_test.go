@@ -96,6 +96,7 @@ func TestImportedPlanReachesAnotherNode(t *testing.T) {
 	}{
 		"spreadsheet": {"\ufeffMarch\r\nStart_s;End_s;Node_A;Node_B;Mbit_s\r\n600;1.200,0;Truck;volcano;80,5\r\n;;;;\r\n7200;7800;truck;hut;80\r\n", []string{"--start", "2030-03-01"}},
 		"Unix times":  {"start_s,end_s,node_a,node_b,mbit_s\n1898554200,1898554800,truck,volcano,8\n1898560800,1898561400,truck,hut,8\n", nil},
+		"dates":       {"start_s,end_s,node_a,node_b,mbit_s\n2030-03-01 00:10,2030-03-01 00:20:00,truck,hut_2.b,8\n2030-03-01T04:00+02:00,2030-03-01T02:10:00Z,truck,hut,8\n", nil},
 		"ION":         {"@ 2030/03/01-00:00:00\na contact +600 +1200 1 2 1000\na contact +600 +1200 2 1 1000\na contact +7200 +7800 2 3 1000\n", []string{"--name", "2=truck"}},
 		"HDTN": {`{"contacts": [{"source": 1, "dest": 2, "startTime": 600, "endTime": 1200, "rateBitsPerSec": 8000},
 			{"source": 2, "dest": 3, "startTime": 7200, "endTime": 7800}]}`, []string{"--start", "2030-03-01", "--name", "2=truck"}},
@@ -107,6 +108,14 @@ func TestImportedPlanReachesAnotherNode(t *testing.T) {
 	}
 	checkContains(t, base.Run("plan", "import", writePlan("start_s,end_s,node_a,node_b,mbit_s\n9,5,a,b,1\n")).Stderr, "line 2: end_s 5 is before")
 	checkContains(t, base.Run("plan", "import", writePlan("start_s,end_s,node_a,node_b,mbit_s\n")).Stderr, "has no contacts")
+	for rows, expected := range map[string]string{
+		"1.89855E+09,1.89855E+09,a,b,1":          "line 2: start_s \"1.89855E+09\" is a rounded Unix time",
+		"3/1/2030 0:10,3/1/2030 0:20,a,b,1":      "in the form 2027-03-01 14:30",
+		"5,9,a,b,1\n1898554200,1898554800,a,b,1": "mixes seconds from the start",
+	} {
+		checkContains(t, base.Run("plan", "import", writePlan("start_s,end_s,node_a,node_b,mbit_s\n"+rows)).Stderr, expected)
+	}
+	checkContains(t, base.Run("plan", "import", writePlan("PK\x03\x04\x14\x00")).Stderr, "save it as CSV")
 
 	startThrottledContact(t, base, relay)()
 	waitForPlanCount := func(expectedCount int) {
@@ -118,6 +127,7 @@ func TestImportedPlanReachesAnotherNode(t *testing.T) {
 		})
 	}
 	waitForPlanCount(1)
+	checkContains(t, relay.Run("plan", "clear").Stderr, `no plan was imported at "truck"`)
 	base.MustRun("plan", "clear")
 	waitForPlanCount(0)
 }

@@ -80,8 +80,8 @@ func ParseMoment(text string, now time.Time) (time.Time, error) {
 	}
 	var delay config.Duration
 	if delay.Set(strings.TrimPrefix(strings.ToLower(text), "+")) != nil {
-		return time.Time{}, fmt.Errorf("%w: the time %q is neither now, a duration (90m), a time of day (14:30) nor a date (2027-01-20T14:30)",
-			ErrInvalidRequest, strings.ToLower(text))
+		return time.Time{}, MarkError(fmt.Errorf("the time %q is neither now, a duration (90m), a time of day (14:30) nor a date (2027-01-20T14:30)",
+			strings.ToLower(text)), ErrInvalidRequest)
 	}
 	return now.Add(delay.Duration), nil
 }

@@ -30,7 +30,8 @@ it at the base, or at a station for the vehicles that call there. A plan is a hi
 compare it with the contacts that happen, and ignore the parts that are often wrong.
 
 FILE is an ION or HDTN contact plan, or a CSV file with the columns start_s, end_s,
-node_a, node_b and mbit_s. Its seconds count from --start, unless they are Unix times.`,
+node_a, node_b and mbit_s. Its times are seconds from --start, Unix times, or dates
+such as 2027-03-01 14:30, in UTC unless they have an offset.`,
 		Example: `  courier plan import -d base plan.csv --start 2027-03-01
   courier plan import -d base global.ionrc --name 1=volcano --name 2=ferry --name 4=kessock`,
 		Args: cobra.ExactArgs(1),

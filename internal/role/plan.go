@@ -2,6 +2,7 @@ package role
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"courier/internal/api"
@@ -12,7 +13,7 @@ import (
 	"courier/internal/scheduler/forecast"
 )
 
-func (c *Core) importPlan(_ context.Context, request api.PlanRequest) (response api.PlanResponse, _ error) {
+func (c *Core) importPlan(ctx context.Context, request api.PlanRequest) (response api.PlanResponse, _ error) {
 	var now fleet.Time
 	c.Node.WithState(func(state *node.State) { now = state.Now() })
 	start, err := api.ParseMoment(request.Start, now.UTC())
@@ -22,6 +23,11 @@ func (c *Core) importPlan(_ context.Context, request api.PlanRequest) (response 
 	plan, err := scheduler.BuildPlan(request.Contacts, fleet.Time(start.Unix()))
 	if err != nil {
 		return response, api.MarkError(err, api.ErrInvalidRequest)
+	}
+	if len(request.Contacts) == 0 {
+		if err := c.checkOwnPlan(ctx); err != nil {
+			return response, err
+		}
 	}
 	isChecked := map[string]bool{}
 	for _, contact := range request.Contacts {
@@ -36,6 +42,15 @@ func (c *Core) importPlan(_ context.Context, request api.PlanRequest) (response 
 	c.Node.WithState(func(state *node.State) { state.Scheduler.ImportPlan(now, plan) })
 	response.Plan = c.describePlan(c.Identity.ID, plan)
 	return response, c.Node.Flush()
+}
+
+// checkOwnPlan returns an error if this node knows plans of which none was imported here, because it cannot withdraw those.
+func (c *Core) checkOwnPlan(ctx context.Context) error {
+	plans, err := c.listPlans(ctx, api.Empty{})
+	if err != nil || len(plans) == 0 || slices.ContainsFunc(plans, func(p api.Plan) bool { return p.ImportedBy == c.Identity.Name }) {
+		return err
+	}
+	return fmt.Errorf("no plan was imported at %q; clear the plan of %q at that node", c.Identity.Name, plans[0].ImportedBy)
 }
 
 func (c *Core) listPlans(context.Context, api.Empty) ([]api.Plan, error) {

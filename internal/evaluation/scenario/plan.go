@@ -3,10 +3,16 @@ package scenario
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"courier/internal/fleet"
+	"courier/internal/identity"
 )
+
+// MinUnixSeconds is the first time, in 1980, that is taken as a date instead of an offset.
+const MinUnixSeconds = 3.2e8
 
 var (
 	planSchema  = schema{"plan.csv", contactsSchema.required, nil}
@@ -36,12 +42,43 @@ type Stop struct {
 // An error names the file, and the line and value if one row is the cause.
 func ReadPlan(path string) (plan []PlannedContact, err error) {
 	err = readTable(path, planSchema, func(r *row) {
-		c := PlannedContact{NameA: r.getName("node_a"), NameB: r.getName("node_b")}
+		c := PlannedContact{NameA: r.getNodeName("node_a"), NameB: r.getNodeName("node_b")}
+		r.convertDate("start_s")
+		r.convertDate("end_s")
 		c.StartSeconds, c.EndSeconds, c.MbitPerSecond = r.getWindow(c.NameA == c.NameB)
 		plan = append(plan, c)
 	})
 	sortPlan(plan)
 	return plan, err
+}
+
+// getNodeName accepts every name of an enrolled node, which may have characters that [IsValidName] refuses.
+func (r *row) getNodeName(column string) string {
+	name := strings.ToLower(r.getText(column))
+	if err := identity.ValidateName(name); err != nil {
+		r.setError("%s: %w", column, err)
+	}
+	return strings.Clone(name)
+}
+
+// convertDate replaces an ISO 8601 date and time in column with its Unix time. It refuses the forms in which a spreadsheet
+// loses information: a date in the order of its locale, and a Unix time that is rounded to an exponent.
+func (r *row) convertDate(column string) {
+	text := strings.ToUpper(r.getText(column))
+	seconds, err := parseNumber(text, r.decimalMark)
+	if err == nil && seconds >= MinUnixSeconds && strings.Contains(text, "E") {
+		r.setError("%s %q is a rounded Unix time; format the column as a number without an exponent", column, text)
+	}
+	if err == nil || !strings.ContainsAny(text, ":/-") {
+		return
+	}
+	for _, layout := range []string{"2006-01-02T15:04", "2006-01-02T15:04:05", "2006-01-02T15:04Z07:00", time.RFC3339} {
+		if date, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil {
+			r.cells[r.columns[column]] = strconv.FormatInt(date.Unix(), 10)
+			return
+		}
+	}
+	r.setError("%s %q is neither seconds nor a date and time in the form 2027-03-01 14:30", column, r.getText(column))
 }
 
 func sortPlan(plan []PlannedContact) {

@@ -17,6 +17,9 @@ import (
 // maxTitleLines is the number of lines that may precede a header row.
 const maxTitleLines = 20
 
+// zipSignature begins an .xlsx or .ods file.
+const zipSignature = "PK\x03\x04"
+
 var (
 	lineEndReplacer    = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 	columnNameReplacer = strings.NewReplacer(" ", "_", "-", "_")
@@ -56,6 +59,9 @@ func readTable(path string, layout schema, parseRow func(*row)) error {
 	text, err := ReadText(path)
 	if err != nil {
 		return err
+	}
+	if strings.HasPrefix(text, zipSignature) {
+		return fmt.Errorf("%s is a workbook or a ZIP archive; save it as CSV", path)
 	}
 	head, err := findHeader(text, layout)
 	if err != nil {

@@ -11,9 +11,6 @@ import (
 	"courier/internal/evaluation/simulator"
 )
 
-// minUnixSeconds is the first time, in 1980, that is taken as a date instead of an offset.
-const minUnixSeconds = 3.2e8
-
 func (w window) getPair() [2]string { return [2]string{min(w.from, w.to), max(w.from, w.to)} }
 
 // buildContacts merges the overlapping windows of each pair, in either direction, into contacts.
@@ -63,7 +60,7 @@ func (c *converter) selectWindows() (selected []window) {
 		return cmp.Or(cmp.Compare(a.startSeconds, b.startSeconds), cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to))
 	})
 	originSeconds := 0.0
-	if len(c.windows) > 0 && c.windows[0].startSeconds >= minUnixSeconds && !c.keepsDates {
+	if len(c.windows) > 0 && c.windows[0].startSeconds >= scenario.MinUnixSeconds && !c.keepsDates {
 		originSeconds = math.Floor(c.windows[0].startSeconds/scenario.Day) * scenario.Day
 		c.addNote("times count from the start of %s", time.Unix(int64(originSeconds), 0).UTC().Format(time.DateOnly))
 	}

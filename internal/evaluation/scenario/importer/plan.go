@@ -9,6 +9,7 @@ import (
 
 	"courier/internal/evaluation/scenario"
 	"courier/internal/fleet"
+	"courier/internal/identity"
 )
 
 // defaultPlanMbitPerSecond is the rate of a planned contact that has none. Nodes correct a plan's rates by those that they see.
@@ -55,7 +56,10 @@ func ImportPlan(path string, names map[string]string) (Plan, error) {
 	if len(plan.Contacts) == 0 {
 		return plan, fmt.Errorf("%s has no contacts", path)
 	}
-	plan.IsDated = plan.Contacts[0].StartSeconds >= minUnixSeconds
+	first, last := plan.Contacts[0].StartSeconds, plan.Contacts[len(plan.Contacts)-1].StartSeconds
+	if plan.IsDated = first >= scenario.MinUnixSeconds; !plan.IsDated && last >= scenario.MinUnixSeconds {
+		return plan, fmt.Errorf("%s mixes seconds from the start, such as %.0f, with dates or Unix times", path, first)
+	}
 	return plan, renameNodes(plan.Contacts, nameByIdentifier, names)
 }
 
@@ -66,8 +70,8 @@ func renameNodes(contacts []fleet.PlannedContact, oldNames, newNames map[string]
 		if oldName == "" {
 			return fmt.Errorf("the plan has no node %q to name %q", identifier, newName)
 		}
-		if !scenario.IsValidName(newName) {
-			return fmt.Errorf("the name %q of node %s is invalid: expected only a-z, 0-9 and -", newName, identifier)
+		if err := identity.ValidateName(newName); err != nil {
+			return fmt.Errorf("name node %s: %w", identifier, err)
 		}
 		replacements[oldName] = newName
 	}
