@@ -1,8 +1,10 @@
 package store
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -11,9 +13,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"courier/internal/fleet"
 	"courier/internal/format/bundle"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
 )
 
@@ -113,25 +117,78 @@ func BenchmarkBundles(b *testing.B) {
 			}
 			var pieces []sealedPiece
 			for members := range slices.Chunk(members, min(64<<20/workload.sizeBytes, bundle.MaxMemberCount)) {
-				f := newBundle(members[0].ID.Sequence, members, func(f *sourceFile) { f.K, f.BlockBytes = manifest.DefaultK, manifest.DefaultBlockBytes })
-				for index := range f.K {
-					pieces = append(pieces, sealedPiece{f, index, f.sealPiece(index)})
-				}
-				f.payload = nil
+				pieces = append(pieces, sealBundle(members, manifest.DefaultK)...)
 			}
 			b.SetBytes(int64(workload.fileCount) * int64(workload.sizeBytes))
-			startCPUTime := getCPUTime()
-			for b.Loop() {
-				x := newFixture(b, vfs.OS, b.TempDir())
-				requireSuccess(b, receivePieces(x.store, pieces))
-				if count := x.store.deliveries.ListDelivered().Len(); count != int64(workload.fileCount) {
-					b.Fatalf("delivered %d files, expected %d", count, workload.fileCount)
-				}
-			}
-			b.ReportMetric(float64(workload.fileCount*b.N)/b.Elapsed().Seconds(), "files/s")
-			b.ReportMetric(float64((getCPUTime()-startCPUTime).Microseconds())/float64(workload.fileCount*b.N), "cpu-us/file")
+			measureContacts(b, workload.fileCount, [][]sealedPiece{pieces})
 		})
 	}
+}
+
+// BenchmarkStations is BenchmarkBundles for 500 stations behind 16 gateways. The busiest has 20 times the median load. Each closes
+// a bundle a second while the fleet writes 20,000 files a second, whose sizes are exponential with a mean of 2 kB.
+func BenchmarkStations(b *testing.B) {
+	const stationCount, gatewayCount, filesPerSecond, secondCount = 500, 16, 20_000, 10
+	random, weights, totalWeight := rand.New(rand.NewPCG(1, 2)), make([]float64, stationCount), 0.0
+	for station := range weights {
+		weights[station] = min(math.Exp(1.2*random.NormFloat64()), 20)
+		totalWeight += weights[station]
+	}
+	contacts, fileCount := make([][]sealedPiece, gatewayCount), 0
+	for second := range secondCount {
+		for station, weight := range weights {
+			members := make([]*sourceFile, int(math.Ceil(weight/totalWeight*filesPerSecond)))
+			for index := range members {
+				members[index] = newMember(uint32(second*len(members)+index), int(2000*random.ExpFloat64()))
+				members[index].ID.Station, members[index].Path = fleet.NodeID(station+1), fmt.Sprint(second*len(members)+index)
+			}
+			contacts[station%gatewayCount] = append(contacts[station%gatewayCount], sealBundle(members, 1)...)
+			fileCount += len(members)
+		}
+	}
+	measureContacts(b, fileCount, contacts)
+}
+
+func sealBundle(members []*sourceFile, k uint8) (pieces []sealedPiece) {
+	f := newBundle(members[0].ID.Sequence, members, func(f *sourceFile) { f.K, f.BlockBytes = k, manifest.DefaultBlockBytes })
+	for index := range f.K {
+		pieces = append(pieces, sealedPiece{f, index, f.sealPiece(index)})
+	}
+	f.payload = nil
+	return pieces
+}
+
+// measureContacts receives the pieces of all contacts at once, which must deliver fileCount files.
+func measureContacts(b *testing.B, fileCount int, contacts [][]sealedPiece) {
+	startCPUTime := getCPUTime()
+	for b.Loop() {
+		root := b.TempDir()
+		requireSuccess(b, Initialize(vfs.OS, newLayout(root), true))
+		store, _, err := openStore(vfs.OS, newLayout(root), func(options *Options) {
+			options.GetStationName = func(id fleet.NodeID) (string, bool) { return id.String(), true }
+		})
+		requireSuccess(b, err)
+		ctx, stopMaintenance := context.WithCancel(b.Context())
+		var maintenance errgroup.Group
+		maintenance.Go(func() (err error) {
+			for ticks := time.Tick(time.Second); err == nil; err = store.Maintain(ctx, false) {
+				select {
+				case <-ticks:
+				case <-ctx.Done():
+					return nil
+				}
+			}
+			return err
+		})
+		errs := concurrency.RunEach(len(contacts), contacts, func(pieces []sealedPiece) error { return receivePieces(store, pieces) })
+		stopMaintenance()
+		requireSuccess(b, append(errs, maintenance.Wait(), store.Close())...)
+		if count := store.deliveries.ListDelivered().Len(); count != int64(fileCount) {
+			b.Fatalf("delivered %d files, expected %d", count, fileCount)
+		}
+	}
+	b.ReportMetric(float64(fileCount*b.N)/b.Elapsed().Seconds(), "files/s")
+	b.ReportMetric(float64((getCPUTime()-startCPUTime).Microseconds())/float64(fileCount*b.N), "cpu-us/file")
 }
 
 // newMember is newSource without a manifest. Seven instruments take turns, and each starts a directory every 1,000 files.
