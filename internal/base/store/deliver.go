@@ -22,7 +22,8 @@ const (
 	batchPauseFactor = 2
 	minBatchPause    = 100 * time.Millisecond
 	maxBatchPause    = 4 * time.Second
-	maxPausedFiles   = 8192
+	// maxPausedFiles take the deliverer longer than its fsyncs, or else a hard disk has synced them in one batch.
+	maxPausedFiles = 1024
 	// A disk that verifies maxPausedBytes within a pause loses little to a batch, and its relays would all wait for the last.
 	maxPausedBytes = 256 << 20
 )

@@ -21,7 +21,8 @@ const (
 	maxNameConflicts    = 3
 
 	filesPerRenamer = 64
-	maxRenamerCount = 4
+	// The kernel renames one file at a time, and threads spin on that lock. A second one checks its sources meanwhile.
+	maxRenamerCount = 2
 )
 
 // A Delivery is one verified file and the plan for it.
@@ -108,7 +109,6 @@ func (r *Registry) PublishBatch(batch []*Delivery) {
 			runStep(func(d *Delivery) error { return errs[d.SourcePath] })
 		}()
 	}
-	// The kernel renames one file at a time, but the checks and the lookups of the paths can overlap.
 	concurrency.RunEach(maxRenamerCount, slices.Collect(slices.Chunk(batch, filesPerRenamer)), func(run []*Delivery) error {
 		vfs.ShareParents(confined, func(confined vfs.Tree) {
 			for _, d := range run {

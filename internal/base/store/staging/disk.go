@@ -1,9 +1,7 @@
 package staging
 
 import (
-	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,11 +16,6 @@ const (
 	RunBytes = 16 << 20
 	// maxTurnTime keeps a stalled operation from delaying the other files.
 	maxTurnTime = time.Second
-	// Up to maxBatchBytes and maxBatchCount of small files share their fsyncs.
-	maxBatchBytes = 64 << 20
-	maxBatchCount = 4096
-	// maxConcurrentSyncs threads wait for the file system's journal, half of them for each commit.
-	maxConcurrentSyncs = 1024
 	// maxConcurrentUnits keeps one file from taking all the memory of its pool.
 	maxConcurrentUnits = 8
 	cachedChunkBytes   = 256 << 10
@@ -32,26 +25,13 @@ const (
 // concurrent use. journal/base-single-pass.md has the measurements.
 type Disk struct {
 	turn concurrency.Semaphore
-
-	mutex     sync.Mutex
-	queue     []*SyncRequest
-	isRunning bool // runBatches
-}
-
-// A SyncRequest is one file of [Disk.SyncSmall].
-type SyncRequest struct {
-	File      vfs.File
-	SizeBytes int64
-	// SetTime changes the inode just before its fsync, which then shares a commit of the journal instead of flushing the
-	// device's cache by itself.
-	SetTime func() error
-
-	result *error
-	done   *sync.WaitGroup
+	syncQueues
 }
 
 // NewDisk returns an idle disk.
-func NewDisk() *Disk { return &Disk{turn: concurrency.NewSemaphore(1)} }
+func NewDisk() *Disk {
+	return &Disk{turn: concurrency.NewSemaphore(1), syncQueues: syncQueues{startBarrier: vfs.StartBarrier}}
+}
 
 // TakeTurn calls transfer while no other run is being submitted to the device.
 func (d *Disk) TakeTurn(transfer func() error) error {
@@ -77,74 +57,6 @@ func (d *Disk) SyncLarge(file vfs.File, sizeBytes int64) error {
 		return err
 	}
 	return file.DropCache()
-}
-
-// SyncSmall is SyncLarge for files that are shorter than a run, and returns the error of each. Concurrent calls form a
-// batch, whose files are written in one run and then prefetched in the same order.
-func (d *Disk) SyncSmall(requests ...SyncRequest) []error {
-	errs := make([]error, len(requests))
-	var done sync.WaitGroup
-	done.Add(len(requests))
-	d.mutex.Lock()
-	for index := range requests {
-		requests[index].result, requests[index].done = &errs[index], &done
-		d.queue = append(d.queue, &requests[index])
-	}
-	if !d.isRunning {
-		d.isRunning = true
-		go d.runBatches()
-	}
-	d.mutex.Unlock()
-	done.Wait()
-	return errs
-}
-
-func (d *Disk) runBatches() {
-	for {
-		var batch []*SyncRequest
-		_ = d.TakeTurn(func() error { // The batch grows while it waits for its turn.
-			batch = d.takeBatch()
-			for _, r := range batch { // Otherwise ext4 rounds each file's space up, and takes it from a pool of the present CPU.
-				r.File.Preallocate(0, r.SizeBytes)
-			}
-			for _, r := range batch {
-				_ = r.File.StartWriteback(0, r.SizeBytes) // The fsync reports any error.
-			}
-			return nil
-		})
-		if len(batch) == 0 {
-			return
-		}
-		errs := concurrency.RunEach(maxConcurrentSyncs, batch, func(r *SyncRequest) error {
-			return cmp.Or(r.SetTime(), r.File.Sync())
-		})
-		_ = d.TakeTurn(func() error {
-			for index, r := range batch {
-				if errs[index] == nil {
-					errs[index] = r.File.DropCache()
-					vfs.Prefetch(r.File, 0, r.SizeBytes)
-				}
-				*r.result = errs[index]
-				r.done.Done()
-			}
-			return nil
-		})
-	}
-}
-
-// takeBatch clears isRunning if it returns nothing.
-func (d *Disk) takeBatch() (batch []*SyncRequest) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	count := 0
-	for sizeBytes := int64(0); count < min(len(d.queue), maxBatchCount) && sizeBytes < maxBatchBytes; count++ {
-		sizeBytes += d.queue[count].SizeBytes
-	}
-	if batch, d.queue = d.queue[:count:count], d.queue[count:]; count == 0 {
-		d.queue = nil
-		d.isRunning = false
-	}
-	return batch
 }
 
 // A ReadBack passes the bytes of a file to a hash.
