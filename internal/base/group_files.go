@@ -8,6 +8,7 @@ import (
 
 	"courier/internal/base/group/member"
 	"courier/internal/base/group/mirror"
+	"courier/internal/base/store/staging"
 	"courier/internal/base/store/tree"
 	"courier/internal/config"
 	"courier/internal/node/lineage"
@@ -51,8 +52,12 @@ func DiscardStaging(fileSystem vfs.FS, directory string, settings config.Config)
 	if err := cmp.Or(err, vfs.RemoveIfExists(fileSystem, layout.GetJournalPath()), fileSystem.SyncDirectory(layout.GetStagingDirectory())); err != nil {
 		return err
 	}
+	paths, err := staging.NewDirectory(fileSystem, layout.GetStagingDirectory()).ListMembers()
 	for _, entry := range entries {
-		err = cmp.Or(err, vfs.RemoveIfExists(fileSystem, filepath.Join(layout.GetStagingDirectory(), entry.Name())))
+		paths = append(paths, filepath.Join(layout.GetStagingDirectory(), entry.Name()))
+	}
+	for _, path := range paths {
+		err = cmp.Or(err, vfs.RemoveIfExists(fileSystem, path))
 	}
 	return err
 }

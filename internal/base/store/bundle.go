@@ -212,7 +212,7 @@ func (u *unpacking) stageMember(member placedMember) *stagedFile {
 	if s.checkMemberHold(u.file, member.ID) != nil {
 		return nil
 	}
-	if other := s.files[member.ID]; other != nil { // the pieces of a manifest of its own, whose payloads have the same names
+	if other := s.files[member.ID]; other != nil { // the pieces of a manifest of its own
 		s.setState(other, stateRemoved)
 		s.options.Observer.EvictFile(other.ID)
 		s.needsCompaction = true

@@ -68,7 +68,7 @@ type fewInodes struct {
 
 func (f fewInodes) GetSpace(path string) (vfs.Space, error) {
 	space, err := f.FS.GetSpace(path)
-	entries, _ := f.ReadDir(f.stagingDirectory)
+	entries, _ := readTree(f.FS, f.stagingDirectory)
 	space.TotalInodes, space.FreeInodes = 1, uint64(max(f.maxStagedCount-len(entries), 0))
 	return space, err
 }

@@ -267,7 +267,7 @@ func TestBundleWaitsForSpaceAndKeepsItsPieces(t *testing.T) {
 	var isFull atomic.Bool
 	members := newMembers()
 	x := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, path string) error {
-		if op == vfs.OpWrite && isFull.Load() && path == getStagedPath(members[3].ID, staging.DataSuffix) {
+		if op == vfs.OpWrite && isFull.Load() && path == staging.NewDirectory(nil, "/staging").NewMemberPayload(members[3].ID).Path {
 			return syscall.ENOSPC
 		}
 		return nil

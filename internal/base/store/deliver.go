@@ -102,7 +102,7 @@ func (s *Store) listDeliverable() (queue []*delivery.Delivery) {
 		} else {
 			queue = append(queue, &delivery.Delivery{
 				StagedID: file.ID, SourcePath: file.getDeliverable().Path, VerifiedStamp: file.verifiedStamp,
-				IsAgain: file.secret.Again, HasReference: file.secret.Delta.HasReference(), IsAnsweredInquiry: file.isDuplicate,
+				IsAgain: file.secret.Again, HasReference: file.secret.Delta.HasReference(), IsAnsweredInquiry: file.isDuplicate, IsMember: file.isMember(),
 			})
 		}
 	}
@@ -160,11 +160,13 @@ func (s *Store) finishBatch(batch []*delivery.Delivery) (outdated []*delivery.De
 type deliverer struct{ *Store }
 
 func (s deliverer) LogIntents(batch []*delivery.Delivery) {
-	err := s.fs.SyncDirectory(s.layout.GetStagingDirectory()) // an intent must not outlast its data file's name
+	err := s.deliveries.SyncSources(batch, false) // an intent must not outlast its data file's name
 	if err == nil {
+		s.mutex.Lock()
 		for _, d := range batch {
 			d.Err = s.appendIntent(d)
 		}
+		s.mutex.Unlock()
 		err = s.journal.Sync()
 	}
 	for _, d := range batch {
@@ -173,10 +175,8 @@ func (s deliverer) LogIntents(batch []*delivery.Delivery) {
 }
 
 // appendIntent first records the data blocks, if the assembly has synced them, so that a restart can
-// complete the delivery.
+// complete the delivery. It requires mutex.
 func (s *Store) appendIntent(d *delivery.Delivery) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	file := s.files[d.StagedID]
 	dataPieces := slices.DeleteFunc(slices.Clone(file.Pieces), func(p *staging.Piece) bool { return p.Index >= file.K || file.isEncoded() })
 	if err := s.journalBlocks(file, dataPieces, staging.BlockWritten); err != nil {
@@ -192,7 +192,7 @@ func (s *Store) markRenamed(d *delivery.Delivery) {
 	file := s.files[d.StagedID]
 	file.delivery, file.err = d, nil
 	s.setState(file, stateRenamed)
-	file.getDeliverable().MayExist = !d.NeedsRename()
+	file.getDeliverable().MayExist = !d.NeedsRename() || d.IsMember != file.isMember()
 	delete(s.intents, file.ID)
 	s.deliveries.MarkRenamed(d)
 }

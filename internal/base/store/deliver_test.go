@@ -395,7 +395,7 @@ func FuzzReplayRecord(f *testing.F) {
 		return nil
 	}))
 	f.Fuzz(func(t *testing.T, record []byte) {
-		store, intents := newMemoryFixture(t).store, map[manifest.FileID]history.Entry{}
+		store, intents := newMemoryFixture(t).store, map[manifest.FileID]intent{}
 		requireSuccess(t, store.replayRecord(records[0], intents))
 		_ = store.replayRecord(record, intents)
 		requireSuccess(t, store.RemoveSettled(func(manifest.FileID) bool { return true }))

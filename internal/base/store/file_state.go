@@ -57,8 +57,10 @@ func (s *Store) addFile(header manifest.Header, secret manifest.Secret) *stagedF
 func (s *Store) addFileFrom(header manifest.Header, secret manifest.Secret, memberPayload io.ReaderAt) *stagedFile {
 	file := &stagedFile{File: staging.File{Header: header}, secret: secret}
 	file.memberPayload = memberPayload
-	*file.getDeliverable() = s.staging.NewPayload(header.ID, staging.DataSuffix)
-	if !file.isMember() {
+	if file.isMember() {
+		file.content = s.staging.NewMemberPayload(header.ID)
+	} else {
+		*file.getDeliverable() = s.staging.NewPayload(header.ID, staging.DataSuffix)
 		file.Parity = s.staging.NewPayload(header.ID, staging.ParitySuffix)
 		if file.isEncoded() {
 			file.Data = s.staging.NewPayload(header.ID, staging.EncodedSuffix)

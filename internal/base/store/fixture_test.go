@@ -361,9 +361,9 @@ func (x *fixture) expectPieces(f *sourceFile, indexes ...uint8) {
 
 func (x *fixture) expectEmptyStaging() {
 	x.t.Helper()
-	entries := requireValue(x.fs.ReadDir(x.store.layout.GetStagingDirectory()))
+	entries := requireValue(readTree(x.fs, x.store.layout.GetStagingDirectory()))
 	if usage := x.store.GetUsage(); len(entries) != 1 || usage.UsedBytes != 0 {
-		x.t.Errorf("staging has %v and uses %d bytes, expected only the journal", entries, usage.UsedBytes)
+		x.t.Errorf("staging has %v and uses %d bytes, expected only the journal", slices.Collect(maps.Keys(entries)), usage.UsedBytes)
 	}
 }
 

@@ -39,6 +39,15 @@ var extendedFilePrefix = append(manifest.AppendFileID([]byte{recordBlocks}, mani
 // bundlePrefix is extendedFilePrefix for a secret that release 0.4.0 rejects, such as that of a bundle.
 var bundlePrefix = append(manifest.AppendFileID([]byte{recordBlocks}, manifest.FileID{}), 2, 0, 0)
 
+// memberIntentPrefix replaces recordIntent for a member of a bundle, whose content is in a shard.
+var memberIntentPrefix = append(manifest.AppendFileID([]byte{recordBlocks}, manifest.FileID{}), 3, 0, 0)
+
+// An intent is the last one that the journal has for a staged ID.
+type intent struct {
+	entry    history.Entry
+	isMember bool
+}
+
 // hasOnlyBasicFields reports whether release 0.2.0 can decode secret.
 func hasOnlyBasicFields(secret manifest.Secret) bool {
 	return (secret.Delta == nil || !secret.Delta.IsChained) && secret.Encoding.RecodedChunkCount == 0 && secret == manifest.Secret{
@@ -72,7 +81,9 @@ func appendFileRecord(appendRecord recordlog.AppendFunc, file *stagedFile) error
 
 func appendIntentRecord(appendRecord recordlog.AppendFunc, d *delivery.Delivery) error {
 	record := []byte{recordIntent}
-	if d.StagedID != d.Entry.ID {
+	if d.IsMember {
+		record = bytes.Clone(memberIntentPrefix)
+	} else if d.StagedID != d.Entry.ID {
 		record = manifest.AppendFileID([]byte{recordReplacementIntent}, d.StagedID)
 	}
 	_, err := appendRecord(history.AppendEntry(record, d.Entry))
@@ -113,7 +124,10 @@ func (s *Store) journalBlocks(file *stagedFile, pieces []*staging.Piece, state s
 }
 
 // replayRecord applies a journal record to the store, or to intents, unless its file is delivered.
-func (s *Store) replayRecord(record []byte, intents map[manifest.FileID]history.Entry) error {
+func (s *Store) replayRecord(record []byte, intents map[manifest.FileID]intent) error {
+	if body, isMember := bytes.CutPrefix(record, memberIntentPrefix); isMember {
+		return s.replayIntent(body, manifest.FileID{}, true, intents)
+	}
 	if body, isSigner := bytes.CutPrefix(record, signerRecordPrefix); isSigner {
 		d := wire.NewDecoder(body)
 		if file, generation := s.files[manifest.ReadFileID(d)], d.ReadUvarint(); file != nil {
@@ -140,15 +154,19 @@ func (s *Store) replayRecord(record []byte, intents map[manifest.FileID]history.
 			replacementID = manifest.ReadFileID(d)
 			s.needsCompaction = true
 		}
-		entry, err := history.DecodeEntry(d.ReadRest())
-		if err == nil && !s.history.Contains(entry.ID) {
-			intents[cmp.Or(replacementID, entry.ID)] = entry
-		}
-		return err
+		return s.replayIntent(d.ReadRest(), replacementID, false, intents)
 	default:
 		d.Failf("unknown record type %d", kind)
 	}
 	return d.Finish()
+}
+
+func (s *Store) replayIntent(encodedEntry []byte, replacementID manifest.FileID, isMember bool, intents map[manifest.FileID]intent) error {
+	entry, err := history.DecodeEntry(encodedEntry)
+	if err == nil && !s.history.Contains(entry.ID) {
+		intents[cmp.Or(replacementID, entry.ID)] = intent{entry, isMember}
+	}
+	return err
 }
 
 // replayFile returns the secret of the record.

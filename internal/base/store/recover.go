@@ -9,7 +9,6 @@ import (
 	"courier/internal/base/store/delivery"
 	"courier/internal/base/store/staging"
 	"courier/internal/format/manifest"
-	"courier/internal/storage/history"
 	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
 )
@@ -35,7 +34,7 @@ func (s *Store) recoverState() error {
 	if err := s.chains.loadChains(); err != nil {
 		return err
 	}
-	intents := map[manifest.FileID]history.Entry{}
+	intents := map[manifest.FileID]intent{}
 	journal, recovery, err := recordlog.Open(s.fs, s.layout.GetJournalPath(), journalFormat, func(_ int64, record []byte) error {
 		return s.replayRecord(record, intents)
 	})
@@ -81,8 +80,11 @@ func (s *Store) startWorkers() error {
 // reconcileStaging compares the journal with the staging directory. A data file leaves that
 // directory only by the rename that delivers it, so its absence proves that an intent was carried
 // out, wherever the file is now.
-func (s *Store) reconcileStaging(intents map[manifest.FileID]history.Entry) error {
+func (s *Store) reconcileStaging(intents map[manifest.FileID]intent) error {
 	entries, err := s.fs.ReadDir(s.layout.GetStagingDirectory())
+	if err == nil {
+		err = s.reconcileMembers(intents)
+	}
 	if err != nil {
 		return err
 	}
@@ -92,7 +94,7 @@ func (s *Store) reconcileStaging(intents map[manifest.FileID]history.Entry) erro
 		if err != nil || suffix != staging.DataSuffix && suffix != staging.EncodedSuffix && suffix != staging.ParitySuffix {
 			continue
 		}
-		if _, hasIntent := intents[id]; hasIntent && suffix == staging.DataSuffix {
+		if last, hasIntent := intents[id]; hasIntent && !last.isMember && suffix == staging.DataSuffix {
 			s.intents[id] = true
 			delete(intents, id)
 		}
@@ -109,11 +111,15 @@ func (s *Store) reconcileStaging(intents map[manifest.FileID]history.Entry) erro
 			}
 		}
 	}
-	for id, entry := range intents {
+	for id, last := range intents {
 		if s.files[id] == nil { // delivered before its first commit
 			s.addFile(manifest.Header{ID: id, K: 1, BlockBytes: manifest.DefaultBlockBytes}, manifest.Secret{})
 		}
-		s.markRenamed(&delivery.Delivery{StagedID: id, Entry: entry})
+		d := &delivery.Delivery{StagedID: id, Entry: last.entry, IsMember: last.isMember}
+		if d.IsMember {
+			d.SourcePath = s.staging.NewMemberPayload(id).Path
+		}
+		s.markRenamed(d)
 	}
 	for _, file := range s.filesByState[stateReceiving] {
 		if err := s.removeRecoveredPrefix(file); err != nil {
@@ -122,6 +128,23 @@ func (s *Store) reconcileStaging(intents map[manifest.FileID]history.Entry) erro
 		s.discardAbsentBlocks(file)
 	}
 	return nil
+}
+
+// reconcileMembers takes the members that were not renamed out of intents, and removes all other contents from the shards.
+func (s *Store) reconcileMembers(intents map[manifest.FileID]intent) error {
+	paths, err := s.staging.ListMembers()
+	for _, path := range paths {
+		id, parseErr := manifest.ParseFileID(strings.TrimSuffix(filepath.Base(path), staging.DataSuffix))
+		switch {
+		case parseErr != nil:
+		case intents[id].isMember:
+			s.intents[id] = true
+			delete(intents, id)
+		default:
+			err = cmp.Or(err, s.fs.Remove(path))
+		}
+	}
+	return err
 }
 
 // discardAbsentBlocks forgets the blocks of payloads that were removed, as after an expiry.

@@ -64,7 +64,7 @@ func (s groupDeliverer) FinishLogging(batch []*delivery.Delivery, err error) {
 }
 
 // replayGroupIntents adds the intents of the renames that an earlier leader has committed.
-func (s *Store) replayGroupIntents(intents map[manifest.FileID]history.Entry) error {
+func (s *Store) replayGroupIntents(intents map[manifest.FileID]intent) error {
 	replicated, isGroup := s.fs.(vfs.Replicated)
 	if !isGroup {
 		return nil

@@ -38,7 +38,9 @@ type Delivery struct {
 	IsAgain, HasReference bool
 	// IsAnsweredInquiry reports a duplicate that has no content at SourcePath.
 	IsAnsweredInquiry bool
-	Err               error
+	// IsMember reports that SourcePath is in a subdirectory of the staging directory.
+	IsMember bool
+	Err      error
 
 	decision      placement.Decision
 	mayBeLastCopy bool // see [Registry.mayBeLastCopy]

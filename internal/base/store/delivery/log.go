@@ -3,6 +3,8 @@ package delivery
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -10,6 +12,7 @@ import (
 	"courier/internal/base/store/tree"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
+	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
 )
 
@@ -62,7 +65,7 @@ func (r *Registry) writeHistory(batch []*Delivery) (ids []manifest.FileID, err e
 		}
 	}
 	var group errgroup.Group // The fsyncs share one commit of the file system's journal.
-	group.Go(func() error { return r.fs.SyncDirectory(r.layout.GetStagingDirectory()) })
+	group.Go(func() error { return r.SyncSources(batch, true) })
 	if err := errors.Join(r.tree.SyncDirectories(directories), group.Wait()); err != nil {
 		return nil, err
 	}
@@ -73,6 +76,23 @@ func (r *Registry) writeHistory(batch []*Delivery) (ids []manifest.FileID, err e
 		ids = append(ids, d.Entry.ID)
 	}
 	return ids, r.history.Sync()
+}
+
+// SyncSources makes the staged names of batch durable, or their absence. After the renames a subdirectory may be missing.
+func (r *Registry) SyncSources(batch []*Delivery, isRenamed bool) error {
+	directories := []string{r.layout.GetStagingDirectory()}
+	for _, d := range batch {
+		if directory, _ := filepath.Split(d.SourcePath); d.IsMember && !slices.Contains(directories, directory) {
+			directories = append(directories, directory)
+		}
+	}
+	errs := concurrency.RunEach(len(directories), directories, func(directory string) error { return r.fs.SyncDirectory(filepath.Clean(directory)) })
+	for index, err := range errs {
+		if err != nil && (index == 0 || !isRenamed || !errors.Is(err, fs.ErrNotExist)) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Registry) reportDelivered(ids custody.IDSet) {

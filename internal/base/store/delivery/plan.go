@@ -3,6 +3,7 @@ package delivery
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"courier/internal/base/store/placement"
 	"courier/internal/base/store/tree"
@@ -17,6 +18,7 @@ type planner struct {
 	registry       *Registry
 	newestVersions map[history.PathKey]*history.Entry
 	isUnrelated    map[history.PathKey]bool // a result of [history.History.SelectUnrelated]
+	isAbsent       map[history.PathKey]bool // a result of findAbsentPaths
 	hasContent     map[history.ContentKey]bool
 	directories    tree.DirectorySet // found to be directories, not symbolic links
 	knowledge      map[fleet.NodeID]*placement.Knowledge
@@ -43,7 +45,10 @@ func (r *Registry) PlanBatch(queue []*Delivery) (batch, waiting []*Delivery) {
 			p.newestVersions[d.Entry.PathKey()] = &d.Entry
 		}
 	}
-	p.isUnrelated, _ = r.history.SelectUnrelated(paths) // The lookups of each file report an error.
+	var lookup sync.WaitGroup
+	lookup.Go(func() { p.isUnrelated, _ = r.history.SelectUnrelated(paths) }) // The lookups of each file report an error.
+	p.isAbsent = r.findAbsentPaths(queue)
+	lookup.Wait()
 	for i, d := range queue {
 		if d.Err == nil {
 			d.Err = p.planStagedFile(d)

@@ -33,6 +33,7 @@ type Payload struct {
 	fs            vfs.FS
 	Path          string
 	creationSlots concurrency.Semaphore // shared by the payloads of the directory
+	isMember      bool
 
 	mutex     sync.Mutex
 	file      vfs.File
@@ -48,11 +49,12 @@ type Directory struct {
 	fs            vfs.FS
 	path          string
 	creationSlots concurrency.Semaphore
+	shards        []shard
 }
 
 // NewDirectory does no I/O.
 func NewDirectory(fileSystem vfs.FS, path string) *Directory {
-	return &Directory{fileSystem, filepath.Clean(path), concurrency.NewSemaphore(maxConcurrentCreations)}
+	return &Directory{fileSystem, filepath.Clean(path), concurrency.NewSemaphore(maxConcurrentCreations), newShards(path)}
 }
 
 // NewPayload returns the payload of id with one of the suffixes. Its first write creates it.
@@ -86,7 +88,7 @@ func (p *Payload) Create(mode fs.FileMode) (file vfs.File, err error) {
 	p.creationSlots.Acquire()
 	defer p.creationSlots.Release()
 	p.MayExist = true
-	if file, err = p.fs.OpenFile(p.Path, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode); err == nil {
+	if file, err = p.openPath(os.O_RDWR|os.O_CREATE|os.O_EXCL, mode); err == nil {
 		p.file = file
 		p.userCount++
 	}
@@ -136,7 +138,7 @@ func (p *Payload) openFile(mayCreate bool) (vfs.File, error) {
 }
 
 func (p *Payload) openWritable(flag int) (vfs.File, error) {
-	file, err := p.fs.OpenFile(p.Path, os.O_RDWR|flag, Mode)
+	file, err := p.openPath(os.O_RDWR|flag, Mode)
 	if errors.Is(err, fs.ErrPermission) && p.fs.Chmod(p.Path, Mode) == nil {
 		// An interrupted delivery had already set a read-only mode.
 		return p.fs.OpenFile(p.Path, os.O_RDWR|flag, Mode)
