@@ -1,6 +1,9 @@
 package vfs
 
-import "errors"
+import (
+	"cmp"
+	"errors"
+)
 
 // A Barrier makes many files durable with one call. It writes back their whole file system, so its duration follows all unsynced
 // data there instead of the number of files. Callers may rely only on the durability of those files, and not on that of their names.
@@ -30,8 +33,7 @@ func StartBarrier(files []File) (Barrier, error) {
 // Each file has its own [OpSync] under [Inject], so a fault or a power loss can fall between any two.
 type serialBarrier []File
 
-func (*memoryFile) startBarrier(files []File) Barrier   { return serialBarrier(files) }
-func (*injectedFile) startBarrier(files []File) Barrier { return serialBarrier(files) }
+func (*memoryFile) startBarrier(files []File) Barrier { return serialBarrier(files) }
 
 func (serialBarrier) Done() <-chan struct{} {
 	done := make(chan struct{})
@@ -42,6 +44,38 @@ func (serialBarrier) Done() <-chan struct{} {
 func (files serialBarrier) Finish() (errs []error) {
 	for _, file := range files {
 		errs = append(errs, file.Sync())
+	}
+	return errs
+}
+
+// An injectedBarrier reports an [OpSync] of each file after the real barrier, so a file whose hook fails may yet be durable.
+type injectedBarrier struct {
+	Barrier
+	files []*injectedFile
+}
+
+func (*injectedFile) startBarrier(files []File) Barrier {
+	b, innerFiles := injectedBarrier{files: make([]*injectedFile, len(files))}, make([]File, len(files))
+	for index, file := range files {
+		if b.files[index], _ = file.(*injectedFile); b.files[index] == nil {
+			return nil
+		}
+		innerFiles[index] = b.files[index].inner
+	}
+	switch b.Barrier, _ = StartBarrier(innerFiles); b.Barrier.(type) {
+	case nil:
+		return nil
+	case serialBarrier:
+		return serialBarrier(files)
+	default:
+		return b
+	}
+}
+
+func (b injectedBarrier) Finish() []error {
+	errs := b.Barrier.Finish()
+	for index, file := range b.files {
+		errs[index] = cmp.Or(errs[index], wrapPathError(OpSync, file.path, file.hook(OpSync, file.path)))
 	}
 	return errs
 }

@@ -23,6 +23,10 @@ func (osFS) Confine(root string) Tree { return osTree{root: root} }
 // ShareParents calls use with a view of tree that resolves each parent directory only once, and is not safe for concurrent
 // use. A directory that is moved meanwhile takes the later operations with it, so use must be brief.
 func ShareParents(tree Tree, use func(Tree)) {
+	if injected, isInjected := tree.(*injectedTree); isInjected {
+		ShareParents(injected.inner, func(inner Tree) { use(&injectedTree{inner, injected.hook}) })
+		return
+	}
 	shared, isOS := tree.(osTree)
 	if !isOS {
 		use(tree)

@@ -7,3 +7,5 @@ func Prefetch(file File, offset, sizeBytes int64) {
 		file.prefetch(offset, sizeBytes)
 	}
 }
+
+func (f *injectedFile) prefetch(offset, sizeBytes int64) { Prefetch(f.inner, offset, sizeBytes) }
