@@ -8,13 +8,12 @@ import (
 	"courier/internal/station/store/effort"
 )
 
-// runPrecedence suspends the later copies of all contacts while acceptances need the disk.
+// runPrecedence suspends the later copies of all contacts while acceptances need the disk or the memory.
 func (s *Service) runPrecedence(ctx context.Context) {
 	var precedence effort.Precedence
 	var isSuspended bool
 	repeatEverySecond(ctx, func() {
-		writeTime, isAccepting := s.store.GetWriteLoad()
-		if precedence.Update(time.Now(), writeTime, isAccepting) == isSuspended {
+		if precedence.Update(time.Now(), s.store.GetLoad()) == isSuspended {
 			return
 		}
 		isSuspended = !isSuspended

@@ -39,6 +39,7 @@ type coderPool struct {
 	coderReturned sync.Cond
 	idleCoders    []*chunkCoder
 	idleCallCount int
+	waiterCount   int // calls of takeCoder that the memory budget has refused
 }
 
 // Memory is a codec's part of a budget.
@@ -74,6 +75,13 @@ func newCodec(memory Memory, maxCoderCount int) *Codec {
 
 // CountCoders returns how many chunks the codec works on at once.
 func (codec *Codec) CountCoders() int { return cap(codec.coderSlots) }
+
+// IsShortOfMemory reports whether a chunk has a core, but waits because other accounts hold the memory for its coder.
+func (codec *Codec) IsShortOfMemory() bool {
+	codec.mutex.Lock()
+	defer codec.mutex.Unlock()
+	return codec.waiterCount > 0
+}
 
 // WithLowPriority returns a codec that shares the coders of this one, and leaves the cores to all other work.
 func (codec *Codec) WithLowPriority() *Codec { return &Codec{codec.coderPool, true, codec.isLight} }
@@ -122,7 +130,9 @@ func (codec *Codec) takeCoder() *chunkCoder {
 		if codec.memory.coders.TryAcquire(coderBytes) {
 			return nil
 		}
+		codec.waiterCount++
 		codec.coderReturned.Wait()
+		codec.waiterCount--
 	}
 	last := len(codec.idleCoders) - 1
 	coder := codec.idleCoders[last]

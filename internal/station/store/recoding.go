@@ -2,7 +2,6 @@ package store
 
 import (
 	"io"
-	"time"
 
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
@@ -127,7 +126,7 @@ func (s *Station) getModels() effort.Models {
 	return s.options.GetRecodingConditions().getModels()
 }
 
-// GetWriteLoad returns the arguments of [effort.Precedence.Update].
-func (s *Station) GetWriteLoad() (writeTime time.Duration, isAccepting bool) {
-	return s.spoolDirectory.Meter.GetBusyTime(), s.improvements.IsPaused()
+// GetLoad returns the argument of [effort.Precedence.Update].
+func (s *Station) GetLoad() effort.Load {
+	return effort.Load{IsAccepting: s.improvements.IsPaused(), WriteTime: s.spoolDirectory.Meter.GetBusyTime(), LacksCoderMemory: s.codec.IsShortOfMemory()}
 }

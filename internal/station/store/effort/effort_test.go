@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -230,10 +231,13 @@ func TestLightModelPrecedesTheFullOneWhenTimeIsShort(t *testing.T) {
 	}
 }
 
-func TestAcceptanceHasPrecedenceWhileItIsShortOfTheDisk(t *testing.T) {
-	// A character is one second: W accepts and waits for the disk, a accepts, i writes an improvement, and a dot is idle.
+func TestAcceptanceHasPrecedenceWhileItIsShortOfTheDiskOrMemory(t *testing.T) {
+	// A character is one second: W accepts and waits for the disk, a accepts, M accepts and lacks memory, i writes an improvement,
+	// m is an improvement that lacks memory, and a dot is idle.
 	for samples, expected := range map[string]string{
 		".W.W.aaaa":       ".........",
+		".M.MMWa..":       "....xxxx.",
+		".mmmm":           ".....",
 		".iiii":           ".....",
 		".WWW.W..WW":      "..xxxxx..x",
 		".WWaaaaaaaaaaaa": "..xxxxxxxxxx...",
@@ -245,7 +249,9 @@ func TestAcceptanceHasPrecedenceWhileItIsShortOfTheDisk(t *testing.T) {
 			if sample == 'W' || sample == 'i' {
 				writeTime += 900 * time.Millisecond
 			}
-			hasPrecedence := precedence.Update(time.Unix(int64(second), 0), writeTime, sample == 'W' || sample == 'a')
+			hasPrecedence := precedence.Update(time.Unix(int64(second), 0), Load{
+				IsAccepting: strings.ContainsRune("WMa", sample), WriteTime: writeTime, LacksCoderMemory: sample == 'M' || sample == 'm',
+			})
 			actual = append(actual, map[bool]byte{true: 'x', false: '.'}[hasPrecedence])
 		}
 		if string(actual) != expected {
