@@ -13,6 +13,20 @@ type Source interface {
 	Uptime() time.Duration
 }
 
+// Accelerated is a source that runs Speed times as fast as the computer's clock.
+type Accelerated struct {
+	Source
+	Speed float64
+}
+
+// GetSpeed returns how many seconds of source pass in one second of the computer.
+func GetSpeed(source Source) float64 {
+	if accelerated, isAccelerated := source.(Accelerated); isAccelerated {
+		return accelerated.Speed
+	}
+	return 1
+}
+
 // System reads the operating system's clocks.
 var System Source = systemSource{start: time.Now()}
 

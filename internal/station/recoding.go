@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"courier/internal/clock"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/node"
@@ -57,6 +58,9 @@ func (s *Service) getRecodingConditions() (conditions store.RecodingConditions) 
 			conditions.SlowestRate = min(cmp.Or(firstRate, lastRate), cmp.Or(lastRate, firstRate))
 		}
 	})
+	// Visits are timed by the node's clock, but the coders run on the computer's.
+	speed := clock.GetSpeed(s.Clock)
+	conditions.SlowestRate, conditions.BaseIntakeRate = conditions.SlowestRate*speed, conditions.BaseIntakeRate*speed
 	return conditions
 }
 

@@ -158,7 +158,14 @@ func TestBackupFromBeforeAnImprovementDeliversOnce(t *testing.T) {
 }
 
 func TestStationLearnsTheRatesOfItsBase(t *testing.T) {
+	for _, speed := range []float64{1, 300} {
+		t.Run(fmt.Sprint("speed ", speed), func(t *testing.T) { checkLearnedRates(t, speed) })
+	}
+}
+
+func checkLearnedRates(t *testing.T, speed float64) {
 	r := newRoute(t)
+	r.station.RestartAtSpeed(speed)
 	health := &custody.Health{SoftwareVersion: "0.5.0"}
 	health.MarkDecodingRate(30e6)
 	r.base.GetCore().Node.WithState(func(state *node.State) { state.Ledger.Publish(health) })
@@ -176,7 +183,7 @@ func TestStationLearnsTheRatesOfItsBase(t *testing.T) {
 		r.station.GetCore().Node.WithState(func(state *node.State) { state.Ledger.Merge(records[0]) })
 	})
 	expected := store.RecodingConditions{
-		IsBaseCapable: true, MayUseLightModel: true, BaseIntakeRate: 300e3, BaseDecodingRate: 32e6, IsConnected: true, SlowestRate: 2e6,
+		IsBaseCapable: true, MayUseLightModel: true, BaseIntakeRate: 300e3 * speed, BaseDecodingRate: 32e6, IsConnected: true, SlowestRate: 2e6 * speed,
 	}
 	if conditions := r.station.Service.(*station.Service).GetRecodingConditions(); conditions != expected {
 		t.Errorf("conditions = %+v, expected %+v", conditions, expected)

@@ -133,8 +133,9 @@ func (n *node) getListenAddress() string {
 func (n *node) startDaemon(ctx context.Context) error {
 	command := exec.CommandContext(context.WithoutCancel(ctx), n.emulation.Executable, "run",
 		"--node-directory", n.directory, "--"+control.FlagName, filepath.Join(n.directory, controlFileName))
+	command.Env = append(os.Environ(), fmt.Sprint(control.SpeedVariable, "=", n.emulation.Speed))
 	if n.Role == scenario.RoleRelay {
-		command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(relayCoreCount, runtime.GOMAXPROCS(0))))
+		command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", min(relayCoreCount, runtime.GOMAXPROCS(0))))
 	}
 	err := n.emulation.Network.AttachNode(n.Name, n.emulation.getBindAddress(n.index), command)
 	if err == nil {

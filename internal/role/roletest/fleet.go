@@ -18,6 +18,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/base"
+	"courier/internal/clock"
 	"courier/internal/config"
 	"courier/internal/contact"
 	"courier/internal/custody"
@@ -105,6 +106,11 @@ func (f *Fleet) StartNode(name string, nodeRole fleet.Role, quotaBytes int64) *N
 	n.startService()
 	f.test.Cleanup(func() { n.stop() })
 	return n
+}
+
+// RestartAtSpeed restarts the node with a clock that is [clock.Accelerated].
+func (n *Node) RestartAtSpeed(speed float64) {
+	n.RestartWith(func(*config.Config) { n.options.Clock = clock.Accelerated{Source: n.options.Clock, Speed: speed} })
 }
 
 func (n *Node) requireSuccess(err error) {
