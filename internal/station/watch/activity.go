@@ -39,6 +39,8 @@ type activityState struct {
 	expectsFiles                    bool
 	// scanDuration is the shorter of the last two periodic scans.
 	scanDuration time.Duration
+	// isLarge reports a tree that had an index at the start, until scanDuration is known.
+	isLarge bool
 	// reported is the activity at the last call of [Options.NotifyActivity], without its count.
 	reported Activity
 }
@@ -69,7 +71,7 @@ func (a *activityState) describe() Activity {
 func (w *Watcher) NoteContactStart() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if a := &w.activity; a.scanDuration < maxContactScanTime && w.directoryErr == nil {
+	if a := &w.activity; a.scanDuration < maxContactScanTime && !a.isLarge && w.directoryErr == nil {
 		a.contactScanNumber, a.contactStartedAt, a.contactCutoff = w.scanNumber+1, w.getTime(), math.MaxInt64
 		a.expectsFiles, a.reported.ExpectsFiles = true, true
 		w.scanRequest.Notify()

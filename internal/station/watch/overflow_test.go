@@ -246,3 +246,12 @@ func TestFailedFilesOfALargeTreeAreCountedAndBlockNoOther(t *testing.T) {
 	f.advanceMinutes(3)
 	f.requireAcceptedCount(largeTreeFileCount - 1)
 }
+
+func TestContactDoesNotAwaitTheFirstScanOfAnIndexedTree(t *testing.T) {
+	f := newLargeFixture(t, "")
+	f.advanceMinutes(3)
+	f.restartWatcher(0)
+	if f.NoteContactStart(); f.GetActivity().ExpectsFiles {
+		t.Error("a contact waits for the scan of a large tree")
+	}
+}

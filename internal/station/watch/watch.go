@@ -153,6 +153,7 @@ func New(options Options) (*Watcher, error) {
 	w.overflow.limits = defaultLimits
 	w.loadState()
 	w.loadIndex()
+	w.activity.isLarge = len(w.index.directories) > 0
 	w.observeClock()
 	return w, nil
 }
@@ -180,6 +181,7 @@ func (w *Watcher) Run(ctx context.Context) {
 		pause := min(max(scanPauseFactor*min(duration, previousDuration), w.getScanInterval()), maxPauseIntervals*w.getScanInterval())
 		w.mutex.Lock()
 		w.activity.scanDuration = min(duration, previousDuration)
+		w.activity.isLarge = w.activity.isLarge && previousDuration == 0 && duration >= maxContactScanTime
 		w.mutex.Unlock()
 		previousDuration = duration
 		select {
