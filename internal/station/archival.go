@@ -50,7 +50,7 @@ func (s *Service) addArchivalStatus(status *api.Status, statistics store.Statist
 		status.AddWarning("not_archived", "the base no longer has a delivery_hook, and has yet to archive %s; configure the hook again",
 			display.FormatCount(status.UnarchivedFiles, "file"))
 	case awaitsArchive && status.DeliveredFiles > 0 && !s.Node.GetArchival().HasHook:
-		status.AddWarning("not_archived", `remove_when="archived" removes nothing: the base has no delivery_hook, or it or every relay predates release 0.3.0`)
+		status.AddWarning("not_archived", `remove_when="archived" removes nothing: the base has no delivery_hook`)
 	case int64(s.Clock.Uptime()) < s.exemptReportEnd.Load():
 		status.AddWarning("not_archived", `remove_when="archived" keeps files that were delivered before the base archived any; remove or resend them`)
 	}

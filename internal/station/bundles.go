@@ -29,8 +29,7 @@ func (s *Service) updateBundling(ctx context.Context) (contact bundling.Contact)
 	var isConnected bool
 	s.Node.WithState(func(state *node.State) {
 		conditions.Policy = s.limitBundlingPolicy(state).FitToBacklog(state.Scheduler.FileBytes(), state.Scheduler.FileCount())
-		health := state.Ledger.GetHealth(state.Scheduler.BaseID())
-		conditions.IsBaseIncapable = health != nil && !health.SupportsBundles()
+		conditions.IsBaseIncapable = isBaseWithoutBundles(state)
 		conditions.HasUrgentLink, isConnected = state.Scheduler.HasUrgentLink(), state.Scheduler.HasContacts()
 		contact = bundling.Contact{IsOpen: state.Scheduler.CountContacts() > 0, IgnoredPriorities: state.Scheduler.ListIgnoredPriorities()}
 	})

@@ -90,17 +90,13 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 	var expired []manifest.FileID
 	if current := s.getRevisions(); current != s.review.revisions || s.review.hasWorkLeft {
 		news, reported := s.collectNews()
-		var support recodingSupport
-		s.Node.WithState(func(state *node.State) { support = getRecodingSupport(state) })
+		var needsReissue bool
+		s.Node.WithState(func(state *node.State) { needsReissue = isBaseWithoutBundles(state) })
 		review := s.store.ReviewDeltas(ctx, news)
-		var reissue store.Review
-		switch support {
-		case recodingUnsupported:
-			reissue = s.store.ReissueRecoded(ctx, news)
-		case recodingFullOnly:
-			reissue = s.store.ReissueLight(ctx, news)
+		if needsReissue {
+			reissue := s.store.ReissueLight(ctx, news)
+			review.Expired, review.HasWorkLeft = append(review.Expired, reissue.Expired...), review.HasWorkLeft || reissue.HasWorkLeft
 		}
-		review.Expired, review.HasWorkLeft = append(review.Expired, reissue.Expired...), review.HasWorkLeft || reissue.HasWorkLeft
 		expired = slices.Concat(review.Expired, s.store.ListExpirableBundles(news), s.selectOrphanedParts(reported), s.listIncompleteParts())
 		s.review.revisions, s.review.hasWorkLeft = current, review.HasWorkLeft
 	}

@@ -2,7 +2,6 @@ package station
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"courier/internal/clock"
@@ -12,47 +11,24 @@ import (
 	"courier/internal/station/store"
 )
 
-// recodingSupport says whether the base decodes recoded JPEG files.
-type recodingSupport int
-
-const (
-	recodingUnknown recodingSupport = iota
-	recodingUnsupported
-	recodingFullOnly // without the light model
-	recodingSupported
-)
-
-// getRecodingSupport reads the release in the base's health report, which relays of every release carry.
-// A base that is rolled back replaces that report. Release 0.3.0 added the decoder.
-func getRecodingSupport(state *node.State) recodingSupport {
+// isBaseWithoutBundles reports a base that is known to run release 0.4.0, which has neither bundles nor the light JPEG model.
+// A base that is rolled back replaces its health report.
+func isBaseWithoutBundles(state *node.State) bool {
 	health := state.Ledger.GetHealth(state.Scheduler.BaseID())
-	if health == nil {
-		return recodingUnknown
-	}
-	var major, minor int
-	switch _, err := fmt.Sscanf(health.SoftwareVersion, "%d.%d", &major, &minor); {
-	case err != nil:
-		return recodingUnknown
-	case major == 0 && minor < 3:
-		return recodingUnsupported
-	case !health.SupportsBundles(): // Bundles and the light model are of the same release.
-		return recodingFullOnly
-	}
-	return recodingSupported
+	return health != nil && !health.SupportsBundles()
 }
 
 func (s *Service) getRecodingConditions() (conditions store.RecodingConditions) {
 	isOnTrial := s.IsOnTrial != nil && s.IsOnTrial()
 	s.Node.WithState(func(state *node.State) {
-		support := getRecodingSupport(state)
-		conditions.IsBaseCapable, conditions.IsBaseOutdated = support >= recodingFullOnly, support == recodingUnsupported
-		conditions.MayUseLightModel = support == recodingSupported && !isOnTrial
+		health := state.Ledger.GetHealth(state.Scheduler.BaseID())
+		conditions.IsBaseCapable, conditions.MayUseLightModel = health != nil, health.SupportsBundles() && !isOnTrial
 		var baseVisits []custody.Visit
 		if base := state.Ledger.GetProfile(state.Scheduler.BaseID()); base != nil {
 			baseVisits = base.Visits
 		}
 		conditions.BaseIntakeRate = measureMeanRate(baseVisits)
-		conditions.BaseDecodingRate = state.Ledger.GetHealth(state.Scheduler.BaseID()).GetDecodingRate()
+		conditions.BaseDecodingRate = health.GetDecodingRate()
 		if conditions.IsConnected = state.Scheduler.HasContacts(); conditions.IsConnected {
 			firstRate, lastRate := measureLinkRate(state.Scheduler.Visits())*float64(state.Scheduler.CountContacts()), measureLinkRate(baseVisits)
 			conditions.SlowestRate = min(cmp.Or(firstRate, lastRate), cmp.Or(lastRate, firstRate))

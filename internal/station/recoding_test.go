@@ -1,7 +1,6 @@
 package station_test
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -27,61 +26,70 @@ func (r *route) takePhoto(name string) (isRecoded bool) {
 	return r.station.Monitor.GetStatus().SavedBytes-savedBytes > int64(len(photo)/8)
 }
 
-func (r *route) installAtBase(version string) {
-	r.base.Version = version
-	r.base.Restart()
-}
-
 func TestStationRecodesOnlyForABaseThatIsKnownToDecode(t *testing.T) {
 	r := newRoute(t)
 	if r.takePhoto("first.jpg") {
 		t.Error("a photo is recoded before any news from the base")
 	}
-	for index, step := range []struct {
-		version   string
-		isRecoded bool
-	}{{"0.2.0+f3a2700", false}, {"0.3.0", true}, {"0.1.0", false}, {"0.10.1+1234567", true}, {"unknown", false}, {"1.0.0", true}} {
-		r.installAtBase(step.version)
-		r.relays[0].Visit(r.base, r.station)
-		r.station.Restart()
-		name := fmt.Sprint(index, ".jpg")
-		if isRecoded := r.takePhoto(name); isRecoded != step.isRecoded {
-			t.Errorf("base %s: recoded = %t, expected %t", step.version, isRecoded, step.isRecoded)
-		}
-		r.deliverAll()
-		r.expectFinished(name)
+	r.relays[0].Visit(r.base, r.station)
+	if r.station.Restart(); !r.takePhoto("second.jpg") {
+		t.Error("a photo is not recoded after news from the base")
 	}
+	r.deliverAll()
+	r.expectFinished("second.jpg")
 }
 
-func TestPendingPhotosAreSentAgainAfterTheBaseIsRolledBack(t *testing.T) {
+// tellStation lets the base publish bodies, and gives their records to the station.
+func (r *route) tellStation(publish func(*node.State)) {
+	r.base.GetCore().Node.WithState(func(state *node.State) {
+		var records []*custody.Record
+		state.Ledger.Watch(func(_, added *custody.Record) { records = append(records, added) })
+		publish(state)
+		r.station.GetCore().Node.WithState(func(state *node.State) {
+			for _, record := range records {
+				state.Ledger.Merge(record)
+			}
+		})
+	})
+}
+
+func TestLightPhotoIsSentAgainAfterTheBaseIsRolledBack(t *testing.T) {
 	r := newRoute(t)
 	r.station.RestartWith(func(settings *config.Config) { settings.LossTolerance = 1 }) // so that two relays protect a file
-	r.relays[0].Visit(r.base, r.station)
-	for _, name := range []string{"a.jpg", "b.jpg", "b.jpg", "b.jpg"} {
-		if !r.takePhoto(name) {
-			t.Fatalf("%s is not recoded", name)
-		}
+	for _, relay := range r.relays {
+		relay.Visit(r.base, r.station)
 	}
+	r.tellStation(func(state *node.State) { // The base is too slow for the full model.
+		health, profile := &custody.Health{SoftwareVersion: "0.5.0"}, *state.Ledger.GetProfile(state.Scheduler.BaseID())
+		health.MarkDecodingRate(1e6)
+		health.MarkBundleSupport()
+		profile.Visits = []custody.Visit{{Peer: 1, PeerRole: fleet.RoleRelay, Start: 1000, DurationSeconds: 600, LinkBytes: 600e6}}
+		state.Ledger.Publish(health)
+		state.Ledger.Publish(&profile)
+	})
+	r.acceptImprovablePhoto("a.jpg")
+	roletest.WaitUntil(t, "the photo is recoded", func() bool {
+		status := r.station.Monitor.GetStatus()
+		return status.SavedBytes > status.PendingBytes/16
+	})
 	r.relays[0].Visit(r.station)
-	r.installAtBase("0.2.0")
-	r.relays[1].Visit(r.base, r.station)
+	r.tellStation(func(state *node.State) { state.Ledger.Publish(&custody.Health{SoftwareVersion: "0.4.0"}) })
 	r.getStationService().ReviewDeltas(t.Context())
 	if expired := r.station.QueryFiles(api.FileQuery{State: fleet.FileExpired}); len(expired) != 0 {
-		t.Fatalf("expired files = %+v, expected none before the copies are on relays", expired)
+		t.Fatalf("expired files = %+v, expected none before the copy is on relays", expired)
 	}
 	for _, relay := range r.relays {
 		relay.Visit(r.station)
 	}
 	r.getStationService().ReviewDeltas(t.Context())
-	if expired := r.station.QueryFiles(api.FileQuery{State: fleet.FileExpired}); len(expired) != 4 {
-		t.Fatalf("expired files = %+v, expected the 4 recoded ones", expired)
+	if files := r.station.QueryFiles(api.FileQuery{}); len(files) != 2 || files[0].State != fleet.FileExpired || files[1].SavedBytes != 0 {
+		t.Fatalf("files = %+v, expected the expired original and a copy without recoding", files)
 	}
 	r.deliverAll()
 	r.settleFiles()
 	r.expectFinished("a.jpg")
-	r.expectFinished("b.jpg")
-	if status := r.station.Monitor.GetStatus(); status.DeliveredFiles != 4 || status.PendingFiles != 0 {
-		t.Errorf("%d files are delivered and %d pending, expected 4 and 0", status.DeliveredFiles, status.PendingFiles)
+	if status := r.station.Monitor.GetStatus(); status.DeliveredFiles != 1 || status.PendingFiles != 0 {
+		t.Errorf("%d files are delivered and %d pending, expected 1 and 0", status.DeliveredFiles, status.PendingFiles)
 	}
 }
 

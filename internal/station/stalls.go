@@ -44,7 +44,7 @@ func (s *Service) replaceStalledPayloads(ctx context.Context) {
 	s.stalls.mutex.Lock()
 	defer s.stalls.mutex.Unlock()
 	ids := s.updateStalls()
-	if len(ids) == 0 || s.Node.IsCatchingUp() || len(s.listUnheardRelays()) > 0 || s.getRecodingConditions().IsBaseOutdated {
+	if len(ids) == 0 || s.Node.IsCatchingUp() || len(s.listUnheardRelays()) > 0 {
 		return
 	}
 	s.review.mutex.Lock()

@@ -44,7 +44,7 @@ type acceptance struct {
 	checkContent  func(digest [sha256.Size]byte) error
 	replaced      *source // set if the input is a replacement
 	isLight       bool    // an improvement recodes JPEG scans with the light model
-	isReissue     bool    // the replacement is a file of its own; see [Station.ReissueRecoded]
+	isReissue     bool    // the replacement is a file of its own; see [Station.ReissueLight]
 	version       uint64  // if not zero, replaces the next number of the path
 	sparesCopies  bool    // no kept copy may be dropped for the input
 	isKeptCopy    bool

@@ -43,7 +43,7 @@ func isDeltaRefused(err error) bool {
 func (s *Station) storeVersion(a *acceptance) (*source, error) {
 	isSmall := a.Info.Size() < minDeltaBytes
 	mayBeEdited := a.latest.SizeBytes > 0 && a.latest.SizeBytes <= a.Info.Size()
-	if !a.Again && (!isSmall || s.countIncrements() > 0) && !s.isBaseOutdated() {
+	if !a.Again && (!isSmall || s.countIncrements() > 0) {
 		src, err := s.continueChain(a, manifest.DeltaVersion)
 		if errors.Is(err, errNoDelta) && !errors.Is(err, errUnrelated) && !isSmall {
 			src, err = s.storeRepeat(a)
@@ -58,7 +58,7 @@ func (s *Station) storeVersion(a *acceptance) (*source, error) {
 		return s.storeFile(a)
 	case a.PredatesStore && !a.IsUnfinished:
 		return s.storeInquiry(a)
-	case (a.IsUnfinished || mayBeEdited) && s.mayFit(a, a.Info.Size()) && !s.isBaseOutdated():
+	case (a.IsUnfinished || mayBeEdited) && s.mayFit(a, a.Info.Size()):
 		return s.storeDelta(a, manifest.DeltaVersion, &tips.Tip{})
 	default:
 		return s.storeFile(a)

@@ -91,7 +91,7 @@ func (s *Station) findImprovable(id manifest.FileID) *source {
 func (s *Station) improvePayload(ctx context.Context, entry effort.Entry, isLight bool) ([]effort.Entry, error) {
 	old := s.findImprovable(entry.ID)
 	isUnoffered := entry.ID.Epoch == s.epoch || s.options.IsUnoffered != nil && s.options.IsUnoffered(entry.ID)
-	if old == nil || !isUnoffered || s.isBaseOutdated() {
+	if old == nil || !isUnoffered {
 		return nil, nil
 	}
 	unlockPath, err := s.lockedPaths.Lock(ctx, old.secret.Path)

@@ -44,7 +44,7 @@ func (s *Station) AcceptIncrement(ctx context.Context, request Request) error {
 	if err == nil {
 		info = snapshot.GetState(fileSystem, request.SourcePath).AdjustInfo(info)
 	}
-	if usage := s.GetUsage(); err == nil && usage.UsedBytes <= usage.QuotaBytes/2 && s.isIncrementDue(request.Path, info) && !s.isBaseOutdated() {
+	if usage := s.GetUsage(); err == nil && usage.UsedBytes <= usage.QuotaBytes/2 && s.isIncrementDue(request.Path, info) {
 		err = s.useInput(ctx, request, func(in *ingest.Input) error { return s.storeIncrement(&acceptance{Input: in, sparesCopies: true}) })
 	}
 	if err != nil && !isDeltaRefused(err) && !errors.Is(err, ErrChanged) {

@@ -111,7 +111,7 @@ func (s *Station) isMember(a *acceptance) bool {
 func (s *Station) admitsMember(priority manifest.Priority, sizeBytes int64) bool {
 	conditions := s.members.bundling.Load()
 	// A binary that has left members behind knows them, so a return to it is safe.
-	if conditions == nil || (conditions.IsBaseIncapable || conditions.IsOnTrial) && s.backlog.IsEmpty() {
+	if conditions == nil || conditions.IsOnTrial && s.backlog.IsEmpty() {
 		return false
 	}
 	s.mutex.Lock()

@@ -136,3 +136,17 @@ func TestResendsWaitForTheAcksOfEarlierOnes(t *testing.T) {
 		t.Errorf("Resend after the ack returned %v, expected a file", err)
 	}
 }
+
+func TestFilesBeyondTheSourceLimitQueueForABaseThatNeverTookBundles(t *testing.T) {
+	f := newMemberFixture(t)
+	f.conditions.IsBaseIncapable, f.conditions.MaxSourceCount = true, 2
+	f.SetBundling(f.conditions)
+	results := append(f.acceptMembers("a", 2, 100), f.acceptMembers("b", 1, 100)...)
+	if members := f.GetMemberIDs(); members.Len() != 1 || !members.Contains(results[2].ID) {
+		t.Fatalf("members = %v, expected only %s", members, results[2].ID)
+	}
+	f.acknowledgeFiles(results[0])
+	if requireNoError(t, f.CloseBundles(t.Context(), startingContact)); !f.GetMemberIDs().IsEmpty() || len(f.ListBundles()) > 0 {
+		t.Errorf("members = %v and bundles = %v, expected the file to travel alone", f.GetMemberIDs(), f.ListBundles())
+	}
+}

@@ -18,8 +18,6 @@ const minDeferredBytes = 256 << 10
 type RecodingConditions struct {
 	// IsBaseCapable reports that the base is known to decode recoded JPEG scans.
 	IsBaseCapable bool
-	// IsBaseOutdated reports that the base is known to decode neither them nor chained deltas.
-	IsBaseOutdated bool
 	// MayUseLightModel reports that neither the base nor this station runs release 0.4.0, or may return to it after a trial.
 	MayUseLightModel bool
 	// BaseIntakeRate and BaseDecodingRate are the arguments of [effort.Models.LimitToBase].
@@ -104,8 +102,7 @@ func (s *Station) newRecodingPolicy(a *acceptance, mayDefer bool) compression.Re
 // compresses at once, so that uncompressed payloads do not make it refuse files.
 func (s *Station) mayDeferCompression(a *acceptance) bool {
 	isPlainVersion := a.delta == nil && a.replaced == nil && a.ResendOf == manifest.FileID{} && !a.IsUnfinished
-	if !isPlainVersion || a.Priority == manifest.PriorityUrgent || a.Info.Size() < minDeferredBytes || a.reservedBytes < a.Info.Size() ||
-		s.isBaseOutdated() || s.countOptionalRoom() <= 0 {
+	if !isPlainVersion || a.Priority == manifest.PriorityUrgent || a.Info.Size() < minDeferredBytes || a.reservedBytes < a.Info.Size() || s.countOptionalRoom() <= 0 {
 		return false
 	}
 	s.mutex.Lock()

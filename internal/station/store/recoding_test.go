@@ -92,56 +92,68 @@ func TestLostPhotoKeepsItsIDUnderOtherConditions(t *testing.T) {
 	}
 }
 
-func TestReissueStoresOneCopyDespiteARestartAndAFullQuota(t *testing.T) {
-	f := newRecodingFixture(t, &RecodingConditions{IsBaseCapable: true})
-	original := f.acceptContent("a", testPhoto)
-	f.options.QuotaBytes = int64(len(testPhoto))
-	f.options.Now = func() time.Time { return time.Now().Add(time.Hour) }
-	selectNone, selectAll := func(manifest.FileID) bool { return false }, func(manifest.FileID) bool { return true }
-	for _, news := range []News{{IsDelivered: selectAll, IsGivenUp: selectNone}, {IsDelivered: selectNone, IsGivenUp: selectAll}} {
-		if review := f.ReissueRecoded(t.Context(), news); len(review.Expired) > 0 || f.GetStatistics().Pending.FileCount != 1 {
-			t.Fatalf("review = %+v, expected no copy of a settled file", review)
-		}
-	}
-	for range 2 {
-		if review := f.ReissueRecoded(t.Context(), News{IsDelivered: selectNone, IsGivenUp: selectNone, IsSpreading: func(manifest.Header) bool { return true }}); !slices.Equal(review.Expired, []manifest.FileID{original.ID}) || review.HasWorkLeft {
-			t.Fatalf("review = %+v, expected only the expiry of %s", review, original.ID)
-		}
-		f.restartStation()
-		f.options.QuotaBytes = int64(len(testPhoto))
-	}
-	latest, err := f.GetLatest("a")
+// acceptOutdatedPhoto returns a photo with the light model, whose base has since returned to release 0.4.0.
+func acceptOutdatedPhoto(t *testing.T) (f *fixture, original *File, photo []byte) {
+	f, conditions, id, photo := acceptLightPhoto(t)
+	conditions.MayUseLightModel = false
+	original, err := f.GetFile(id)
 	requireNoError(t, err)
-	if fileCount := f.GetStatistics().Pending.FileCount; fileCount != 2 || latest.ResendOf != original.ID || latest.AcceptedAt != original.AcceptedAt || !latest.ID.IsFile() || f.isRecoded(latest.ID) {
-		t.Fatalf("%d files are pending, the latest is %+v; expected the original and a resend without recoding", fileCount, latest)
-	}
-	requireNoError(t, checkRebuild(f.Station, latest.ID, 1, testPhoto))
+	return f, original, photo
+}
+
+func TestReissueStoresOneCopyDespiteARestartAndAFullQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, original, photo := acceptOutdatedPhoto(t)
+		f.options.QuotaBytes = int64(len(photo))
+		f.options.Now = func() time.Time { return time.Now().Add(time.Hour) }
+		selectNone, selectAll := func(manifest.FileID) bool { return false }, func(manifest.FileID) bool { return true }
+		for _, news := range []News{{IsDelivered: selectAll, IsGivenUp: selectNone}, {IsDelivered: selectNone, IsGivenUp: selectAll}} {
+			if review := f.ReissueLight(t.Context(), news); len(review.Expired) > 0 || f.GetStatistics().Pending.FileCount != 1 {
+				t.Fatalf("review = %+v, expected no copy of a settled file", review)
+			}
+		}
+		for range 2 {
+			if review := f.ReissueLight(t.Context(), News{IsDelivered: selectNone, IsGivenUp: selectNone, IsSpreading: func(manifest.Header) bool { return true }}); !slices.Equal(review.Expired, []manifest.FileID{original.PayloadID}) || review.HasWorkLeft {
+				t.Fatalf("review = %+v, expected only the expiry of %s", review, original.ID)
+			}
+			f.restartStation()
+			f.options.QuotaBytes = int64(len(photo))
+		}
+		latest, err := f.GetLatest("a")
+		requireNoError(t, err)
+		if fileCount := f.GetStatistics().Pending.FileCount; fileCount != 2 || latest.ResendOf != original.ID || latest.AcceptedAt != original.AcceptedAt || !latest.ID.IsFile() || f.isRecoded(latest.ID) {
+			t.Fatalf("%d files are pending, the latest is %+v; expected the original and a resend without recoding", fileCount, latest)
+		}
+		requireNoError(t, checkRebuild(f.Station, latest.ID, 1, photo))
+	})
 }
 
 func TestReissueExpiresTheOriginalOnlyAfterTheCopyHasSpread(t *testing.T) {
-	f := newRecodingFixture(t, &RecodingConditions{IsBaseCapable: true})
-	original := f.acceptContent("a", testPhoto)
-	selectNone := func(manifest.FileID) bool { return false }
-	for _, isSpreading := range []bool{true, true, false} {
-		news := News{IsDelivered: selectNone, IsGivenUp: selectNone, IsSpreading: func(header manifest.Header) bool { return isSpreading && header.ID != original.ID }}
-		review := f.ReissueRecoded(t.Context(), news)
-		if fileCount := f.GetStatistics().Pending.FileCount; slices.Contains(review.Expired, original.ID) == isSpreading || fileCount != 2 {
-			t.Fatalf("isSpreading = %t: expired = %v with %d pending files, expected 2 files and an expiry only if isSpreading is false", isSpreading, review.Expired, fileCount)
+	synctest.Test(t, func(t *testing.T) {
+		f, original, _ := acceptOutdatedPhoto(t)
+		selectNone := func(manifest.FileID) bool { return false }
+		for _, isSpreading := range []bool{true, true, false} {
+			news := News{IsDelivered: selectNone, IsGivenUp: selectNone, IsSpreading: func(header manifest.Header) bool { return isSpreading && header.ID != original.PayloadID }}
+			review := f.ReissueLight(t.Context(), news)
+			if fileCount := f.GetStatistics().Pending.FileCount; slices.Contains(review.Expired, original.PayloadID) == isSpreading || fileCount != 2 {
+				t.Fatalf("isSpreading = %t: expired = %v with %d pending files, expected 2 files and an expiry only if isSpreading is false", isSpreading, review.Expired, fileCount)
+			}
+			f.restartStation()
 		}
-		f.restartStation()
-	}
+	})
 }
 
 func TestReissueExpiresTheOriginalOfADeliveredCopy(t *testing.T) {
-	f := newRecodingFixture(t, &RecodingConditions{IsBaseCapable: true})
-	original := f.acceptContent("a", testPhoto)
-	news := News{IsDelivered: f.node.hasAck, IsGivenUp: func(manifest.FileID) bool { return false }, IsSpreading: func(manifest.Header) bool { return true }}
-	f.ReissueRecoded(t.Context(), news)
-	reissued, err := f.GetLatest("a")
-	requireNoError(t, err)
-	f.acknowledgeFiles(Result{File: *reissued})
-	review := f.ReissueRecoded(t.Context(), news)
-	if fileCount := f.GetStatistics().Pending.FileCount; !slices.Equal(review.Expired, []manifest.FileID{original.ID}) || fileCount != 1 {
-		t.Fatalf("expired = %v with %d pending files, expected the expiry of %s and no second copy", review.Expired, fileCount, original.ID)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f, original, _ := acceptOutdatedPhoto(t)
+		news := News{IsDelivered: f.node.hasAck, IsGivenUp: func(manifest.FileID) bool { return false }, IsSpreading: func(manifest.Header) bool { return true }}
+		f.ReissueLight(t.Context(), news)
+		reissued, err := f.GetLatest("a")
+		requireNoError(t, err)
+		f.acknowledgeFiles(Result{File: *reissued})
+		review := f.ReissueLight(t.Context(), news)
+		if fileCount := f.GetStatistics().Pending.FileCount; !slices.Equal(review.Expired, []manifest.FileID{original.PayloadID}) || fileCount != 1 {
+			t.Fatalf("expired = %v with %d pending files, expected the expiry of %s and no second copy", review.Expired, fileCount, original.ID)
+		}
+	})
 }

@@ -12,22 +12,11 @@ import (
 // maxReissueBytes limits the copies of one call, which may exceed the quota until their originals expire.
 const maxReissueBytes = 64 << 20
 
-// ReissueRecoded accepts some of the pending files with recoded JPEG scans or deltas again without those, for a base
-// that has been rolled back. Such a base cannot open a replacement either, so each copy is a resend with a new
-// ID. The result lists the originals whose copies no longer spread.
+// ReissueLight accepts some of the pending files with the light JPEG model again without it, for a base that has returned to
+// release 0.4.0. Each copy is a resend with a new ID. The result lists the originals whose copies no longer spread.
 // Calls must not overlap with each other or with [Station.ReviewDeltas].
-func (s *Station) ReissueRecoded(ctx context.Context, news News) Review {
-	return s.reissueSources(ctx, news, s.needsNewBase)
-}
-
-// ReissueLight is [Station.ReissueRecoded] for the files with the light model, and a base that has returned to release 0.4.0.
 func (s *Station) ReissueLight(ctx context.Context, news News) Review {
-	return s.reissueSources(ctx, news, func(src *source) bool { return src.secret.Encoding.HasLightModel })
-}
-
-// reissueSources calls needsNewBase with s.mutex.
-func (s *Station) reissueSources(ctx context.Context, news News, needsNewBase func(*source) bool) Review {
-	recoded, _ := s.classifyRecoded(news, needsNewBase)
+	recoded, _ := s.classifyRecoded(news)
 	var reissuedBytes int64
 	var redundant []manifest.FileID
 	for _, old := range s.selectReplaceable(recoded) {
@@ -46,7 +35,7 @@ func (s *Station) reissueSources(ctx context.Context, news News, needsNewBase fu
 			s.mutex.Unlock()
 		}
 	}
-	recoded, expired := s.classifyRecoded(news, needsNewBase)
+	recoded, expired := s.classifyRecoded(news)
 	return Review{Expired: append(expired, redundant...), HasWorkLeft: len(recoded) > 0}
 }
 
@@ -58,45 +47,30 @@ func (s *Station) hasDeliveredCopy(old *source, news News) bool {
 }
 
 // classifyRecoded returns the recoded versions that still need a copy, and the IDs to expire.
-func (s *Station) classifyRecoded(news News, needsNewBase func(*source) bool) (versions []*source, expired []manifest.FileID) {
+func (s *Station) classifyRecoded(news News) (versions []*source, expired []manifest.FileID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var recoded []*source
 	copies := map[manifest.FileID]*source{}
 	for _, src := range s.sources.All {
-		if src.isOffered() && !needsNewBase(src) {
+		if src.isOffered() && !src.secret.Encoding.HasLightModel {
 			copies[src.secret.ResendOf] = src
 		}
 	}
 	for _, src := range s.sources.All {
-		reissued := copies[src.ID] // The successor that required it may have expired first.
-		if src.isOffered() && (needsNewBase(src) || reissued != nil && reissued.AcceptedAt == src.AcceptedAt) &&
+		if src.isOffered() && src.isVersion() && src.secret.Encoding.HasLightModel &&
 			!news.IsDelivered(src.getFileID()) && !news.IsGivenUp(src.getFileID()) && !src.isExpiryRequested {
 			recoded = append(recoded, src)
 		}
 	}
 	for _, src := range recoded {
-		switch reissued := copies[src.getPosition()]; {
-		case reissued == nil && src.isVersion():
+		if reissued := copies[src.getPosition()]; reissued == nil {
 			versions = append(versions, src)
-		case !src.isVersion() && s.precedesVersion(src):
-		case reissued == nil || !s.shouldDeferExpiry(reissued, news):
+		} else if !s.shouldDeferExpiry(reissued, news) {
 			expired = append(expired, src.ID)
 		}
 	}
 	return versions, expired
-}
-
-// needsNewBase reports whether release 0.2.0 rejects the manifest of src. It requires s.mutex.
-func (s *Station) needsNewBase(src *source) bool {
-	isChained := func(other *source) bool {
-		return other != nil && other.secret.Delta != nil && other.secret.Delta.IsChained
-	}
-	return src.secret.Encoding.RecodedChunkCount > 0 || src.isReplacement() || isChained(src) || isChained(s.deltas.successors[src.ID])
-}
-
-func (s *Station) isBaseOutdated() bool {
-	return s.options.GetRecodingConditions != nil && s.options.GetRecodingConditions().IsBaseOutdated
 }
 
 // getPosition is [history.Entry.GetPosition].
