@@ -253,7 +253,7 @@ func FuzzDecodeRecord(f *testing.F) {
 	seeds.PublishClearance(TakeoverID{Token: 7}, NewEpochSet(1, 5))
 	seeds.PublishArchival(Archival{HasHook: true, Archived: files})
 	seeds.Merge(NewFact(1, &versionList{rest: []byte("list")}, nil))
-	seeds.PublishRecorded(TakeoverID{Token: 7}, files)
+	seeds.PublishRecorded(Recorded{TakeoverID{Token: 7}, files, files})
 	seeds.Publish(&ResendQueries{Station: 1, Queries: []ResendQuery{{SealedToBase: []byte("sealed")}}})
 	for _, hint := range []Hint{
 		&Profile{Stations: []fleet.NodeID{1}, Visits: []Visit{{Peer: 2, IsCut: true}}},

@@ -13,6 +13,8 @@ import (
 type Recorded struct {
 	Takeover TakeoverID
 	Files    IDSet
+	// Unarchived are those of Files whose hook has yet to succeed at this base.
+	Unarchived IDSet
 }
 
 // Kind implements [Body].
@@ -27,27 +29,29 @@ func (r *Recorded) implies(other Body) bool {
 }
 
 func (r *Recorded) appendTo(b []byte) []byte {
-	return appendLeadingIDs(AppendTakeoverID(b, r.Takeover), r.Files)
+	return appendLeadingIDs(appendLeadingIDs(AppendTakeoverID(b, r.Takeover), r.Files), r.Unarchived)
 }
 
-func readRecorded(d *wire.Decoder) Body { return &Recorded{ReadTakeoverID(d), ReadIDSet(d)} }
+func readRecorded(d *wire.Decoder) Body {
+	return &Recorded{ReadTakeoverID(d), ReadIDSet(d), ReadIDSet(d)}
+}
 
-// PublishRecorded states files for each of their stations that has no statement for takeover yet.
-func (l *Ledger) PublishRecorded(takeover TakeoverID, files IDSet) {
-	for _, station := range files.ListStations() {
-		if l.GetRecorded(takeover, station).IsEmpty() {
-			l.Merge(NewFact(l.self.id, &Recorded{takeover, files.SelectStation(station)}, l.signer))
+// PublishRecorded states its part of all for each station that has no statement for all.Takeover yet.
+func (l *Ledger) PublishRecorded(all Recorded) {
+	for _, station := range all.Files.ListStations() {
+		if l.GetRecorded(all.Takeover, station).Files.IsEmpty() {
+			l.Merge(NewFact(l.self.id, &Recorded{all.Takeover, all.Files.SelectStation(station), all.Unarchived.SelectStation(station)}, l.signer))
 		}
 	}
 }
 
-// GetRecorded returns [Recorded.Files], which is empty without such a fact.
-func (l *Ledger) GetRecorded(takeover TakeoverID, station fleet.NodeID) IDSet {
+// GetRecorded returns the zero value without such a fact.
+func (l *Ledger) GetRecorded(takeover TakeoverID, station fleet.NodeID) Recorded {
 	facts := l.listFactsAbout(KindRecorded, station)
 	if index := slices.IndexFunc(facts, func(fact *Record) bool { return fact.Body.(*Recorded).Takeover == takeover }); index >= 0 {
-		return facts[index].Body.(*Recorded).Files
+		return *facts[index].Body.(*Recorded)
 	}
-	return IDSet{}
+	return Recorded{}
 }
 
 // ListHeldExports returns the unsettled payloads with rows of station that another node has pieces of.

@@ -104,6 +104,16 @@ func (t *archiveTimes) indexFiles(time fleet.Time, files custody.IDSet) {
 	}
 }
 
+// ReportArchival publishes the results of this base's hook. One without files only says whether there is a hook.
+func (n *Node) ReportArchival(statement custody.Archival) {
+	n.WithState(func(s *State) {
+		s.Ledger.PublishArchival(statement)
+		if s.ownArchival.HasHook = statement.HasHook; !statement.Archived.IsEmpty() || !statement.Exempt.IsEmpty() {
+			s.ownArchival = statement
+		}
+	})
+}
+
 // GetArchival returns [custody.Ledger.GetArchival].
 func (n *Node) GetArchival() (archival custody.Archival) {
 	n.WithState(func(s *State) { archival = s.Ledger.GetArchival() })

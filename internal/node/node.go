@@ -105,8 +105,10 @@ type State struct {
 	// expectsOtherRuns is set while the base's takeover is recent, so that unknown runs are its predecessors.
 	expectsOtherRuns bool
 	// recorded has the IDs that the base's own store has reported since it last lost entries.
-	recorded  custody.IDSet
-	turnClock turnClock
+	recorded custody.IDSet
+	// ownArchival has the results of this base's own hook, without those of its predecessors.
+	ownArchival custody.Archival
+	turnClock   turnClock
 }
 
 // Open restores a node from disk. The caller starts [Node.Run] before any contact.

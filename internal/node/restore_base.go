@@ -88,7 +88,11 @@ func (n *Node) publishTakeover(token uint64) {
 // publishRecorded tells the stations which rows the history has, if the latest takeover is this store's. It requires the mutex.
 func (n *Node) publishRecorded() {
 	if latest := n.state.Ledger.GetTakeover(); latest != nil && latest.Token == n.Lineage.GetState().Token {
-		n.state.Ledger.PublishRecorded(latest.ID(), n.state.recorded)
+		recorded := custody.Recorded{Takeover: latest.ID(), Files: n.state.recorded}
+		if own := n.state.ownArchival; own.HasHook {
+			recorded.Unarchived = recorded.Files.Subtract(own.Archived).Subtract(own.Exempt)
+		}
+		n.state.Ledger.PublishRecorded(recorded)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"courier/internal/node"
 	"courier/internal/node/lineage"
 	"courier/internal/station/store"
+	"courier/internal/station/watch"
 	"courier/internal/storage/history/export"
 )
 
@@ -56,7 +57,7 @@ func (s *Service) readExportRequest() (request exportRequest, hasTakeover bool) 
 			return acked.Contains(export.GetReceiptID(s.Identity.ID, epoch, latest.ID()))
 		})
 		if !hasReceipt && (health == nil || health.SupportsBundles()) {
-			request = exportRequest{latest.ID(), !state.Ledger.GetRecorded(latest.ID(), s.Identity.ID).IsEmpty()}
+			request = exportRequest{latest.ID(), !state.Ledger.GetRecorded(latest.ID(), s.Identity.ID).Files.IsEmpty()}
 		}
 	})
 	return request, hasTakeover
@@ -121,14 +122,17 @@ func (s *Service) planExport(request exportRequest) store.ExportOptions {
 	known, own := s.store.ListKnownIDs(), s.Node.Lineage.GetState()
 	options := store.ExportOptions{
 		Summary:       export.Summary{Takeover: request.takeover, Vouched: s.selectVouched(known, own), WasRestored: !own.RestoredAt.IsZero()},
-		LossTolerance: uint8(s.Config.LossTolerance), IsObsolete: func() bool {
+		LossTolerance: uint8(s.Config.LossTolerance), IsUnchanged: s.isUnchangedSinceRestore, IsObsolete: func() bool {
 			current, _ := s.readExportRequest()
 			return current != request
 		},
 	}
 	s.Node.WithState(func(state *node.State) {
-		unrecorded := known.Subtract(state.Ledger.GetRecorded(request.takeover, s.Identity.ID))
-		options.Files = state.Ledger.SubtractCleared(request.takeover, unrecorded)
+		recorded := state.Ledger.GetRecorded(request.takeover, s.Identity.ID)
+		options.Files = state.Ledger.SubtractCleared(request.takeover, known.Subtract(recorded.Files))
+		if options.WasRestored && len(s.watchers) > 0 { // Their hooks may wait for [export.Chunk.Unchanged].
+			options.Files = options.Files.Union(known.Intersect(recorded.Unarchived).Subtract(options.Vouched))
+		}
 		options.MaxChunkBytes = min(maxExportChunkBytes, s.limitBundlingPolicy(state).MaxBundleBytes)
 		// As the oldest payload it needs no room beside it on a relay, which may be full of files that wait for it.
 		options.AcceptedAt = state.Now()
@@ -150,6 +154,12 @@ func (s *Service) selectVouched(known custody.IDSet, own lineage.State) custody.
 		sinceRestore.AddSet(custody.NewEpochSet(s.Identity.ID, epoch))
 	}
 	return vouched.Union(known.Intersect(sinceRestore.Build()))
+}
+
+// isUnchangedSinceRestore selects [export.Chunk.Unchanged].
+func (s *Service) isUnchangedSinceRestore(version *store.File) bool {
+	return len(s.watchers) > 0 && s.precedesRestore(version.GetPosition()) &&
+		slices.ContainsFunc(s.watchers, func(watcher *watch.Watcher) bool { return watcher.IsUnchanged(version) })
 }
 
 // expireObsoleteExports frees the relays of the payloads of other runs and takeovers.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"courier/internal/base/store/upload"
 	"courier/internal/custody"
@@ -272,4 +273,17 @@ func TestRevertAfterAnOpenRowIsNoDuplicateOnceTheOperatorAccepts(t *testing.T) {
 	x.acceptVersions()
 	x.sendFiles(revert)
 	x.expectOutcome(revert, history.Delivered)
+}
+
+func TestLateAckOfAnOlderVersionWithTheSameBytesKeepsItsTime(t *testing.T) {
+	x, older := newMemoryFixture(t), newSource(1, "a", 10)
+	touched := newSource(2, "a", 0, copyContentOf(older), func(f *sourceFile) { f.ModTime = older.ModTime.Add(time.Hour) })
+	x.restoreBase(newAnsweredState(2, custody.IDSet{}), testExport{rows: []*sourceFile{older}})
+	x.sendFiles(touched)
+	x.restartStore(newAnsweredState(2, collectIDs(older, touched)).install)
+	x.runMaintenance()
+	x.expectOutcome(older, history.Late)
+	if entry := requireValue(x.store.history.GetEntry(older.ID)); !entry.ModTime.Equal(older.ModTime) {
+		t.Errorf("ModTime = %v, expected %v", entry.ModTime, older.ModTime)
+	}
 }

@@ -23,6 +23,7 @@ func (markerRestoreState) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswe
 type confirmedRestoreState struct {
 	markerRestoreState
 	isExportRequired bool
+	isExportWaived   atomic.Bool // by the operator, until the next takeover
 	answer           custody.TakeoverAnswer
 	acked            custody.IDSet
 	archival         custody.Archival
@@ -42,7 +43,7 @@ func (r *confirmedRestoreState) ListSettled() custody.IDSet {
 	return r.acked.Union(*r.requested.Load())
 }
 func (r *confirmedRestoreState) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswer, bool) {
-	return r.answer, r.isExportRequired
+	return r.answer, r.isExportRequired && !r.isExportWaived.Load()
 }
 
 func (r *confirmedRestoreState) ChangeResendRequests(added, withdrawn custody.IDSet) {
@@ -106,7 +107,11 @@ func (x *fixture) restoreBase(state *confirmedRestoreState, e testExport, edits 
 // acceptVersions has the effect of "confirm --accept-versions" on the files that the base has.
 func (x *fixture) acceptVersions() {
 	x.t.Helper()
-	requireSuccess(x.t, x.store.AcceptVersions(), x.store.RemoveSettled(custody.IDSet{}.Contains))
+	requireSuccess(x.t, x.store.AcceptVersions())
+	if state, wasRestored := x.store.options.Restore.(*confirmedRestoreState); wasRestored {
+		state.isExportWaived.Store(true)
+	}
+	requireSuccess(x.t, x.store.RemoveSettled(custody.IDSet{}.Contains))
 	x.waitForDeliveries()
 }
 

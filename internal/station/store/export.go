@@ -42,6 +42,8 @@ type ExportOptions struct {
 	// AcceptedAt and LossTolerance are those of each payload.
 	AcceptedAt    fleet.Time
 	LossTolerance uint8
+	// IsUnchanged selects [export.Chunk.Unchanged].
+	IsUnchanged func(*File) bool
 	// IsObsolete ends the export without a result.
 	IsObsolete func() bool
 }
@@ -58,12 +60,14 @@ func (s *Station) ExportRows(ctx context.Context, options ExportOptions) (ids []
 	var (
 		chunks     []*source
 		visited    custody.IDSetBuilder
+		unchanged  []manifest.FileID
 		chunkBytes int64
 	)
 	flushChunk := func() error {
 		if options.IsObsolete() {
 			return errObsoleteExport
 		}
+		chunk.Unchanged, unchanged = custody.NewIDSet(unchanged...), unchanged[:0]
 		src, err := s.writeExportChunk(chunk.Encode(), options)
 		if err == nil {
 			chunks, chunk.Rows, chunkBytes = append(chunks, src), chunk.Rows[:0], 0
@@ -76,6 +80,9 @@ func (s *Station) ExportRows(ctx context.Context, options ExportOptions) (ids []
 			row.Outcome = history.Delivered
 		}
 		visited.AddRange(row.ID, 1)
+		if options.IsUnchanged(file) {
+			unchanged = append(unchanged, row.ID)
+		}
 		chunk.Rows = append(chunk.Rows, row)
 		if chunkBytes += int64(exportRowBytes + len(row.Path) + len(row.DataSet)); chunkBytes < options.MaxChunkBytes {
 			return nil

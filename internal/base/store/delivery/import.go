@@ -26,14 +26,27 @@ const (
 	rowLogName = "imported.log"
 	// summaryPrefix starts the origin field of a receipt.
 	summaryPrefix = "summary "
+	// unchangedPrefix starts that of an entry with the takeover and [export.Chunk.Unchanged] of one chunk.
+	unchangedPrefix = "unchanged "
 	// maxCompletedRows bounds the memory of one batch of late acks.
 	maxCompletedRows = 8192
 )
 
 type importState struct {
 	rows atomic.Pointer[history.History] // nil until the first import
-	// summaries is guarded by Registry.mutex.
-	summaries map[fleet.NodeID][]export.Summary
+	// exports is guarded by Registry.mutex.
+	exports map[exportKey]importedExports
+}
+
+type exportKey struct {
+	station  fleet.NodeID
+	takeover custody.TakeoverID
+}
+
+// importedExports is what the base keeps of the exports for one exportKey, besides their rows.
+type importedExports struct {
+	summaries []export.Summary // of the complete ones
+	unchanged custody.IDSet
 }
 
 // openRows opens the log of the open rows. If that has no replica, it creates one only if mustCreate.
@@ -57,24 +70,31 @@ func (r *Registry) openRows(mustCreate bool) error {
 	r.imports.rows.Store(rows)
 	ids := rows.CollectIDs()
 	for id := range ids.Subtract(ids.SelectFiles()).All() {
-		if receipt, _ := rows.GetEntry(id); receipt != nil { // checkReceipts notices a missing one.
-			r.addSummary(id.Station, export.ReadSummary(wire.NewDecoder([]byte(strings.TrimPrefix(receipt.Origin, summaryPrefix)))))
+		if statement, _ := rows.GetEntry(id); statement != nil { // checkReceipts notices a missing receipt.
+			r.applyStatement(statement)
 		}
 	}
 	return nil
 }
 
-func (r *Registry) addSummary(station fleet.NodeID, summary export.Summary) {
+// applyStatement adds an entry of the log of the open rows that is no row to [importState.exports].
+func (r *Registry) applyStatement(statement *history.Entry) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.imports.summaries[station] = append(slices.Clip(r.imports.summaries[station]), summary)
-}
-
-// listExports returns the complete exports of station for takeover.
-func (r *Registry) listExports(station fleet.NodeID, takeover custody.TakeoverID) []export.Summary {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(r.imports.summaries[station]), func(summary export.Summary) bool { return summary.Takeover != takeover })
+	key := exportKey{station: statement.ID.Station}
+	var imported importedExports
+	if encoded, isUnchanged := strings.CutPrefix(statement.Origin, unchangedPrefix); isUnchanged {
+		d := wire.NewDecoder([]byte(encoded))
+		key.takeover = custody.ReadTakeoverID(d)
+		imported = r.imports.exports[key]
+		imported.unchanged = imported.unchanged.Union(custody.ReadIDSet(d))
+	} else {
+		summary := export.ReadSummary(wire.NewDecoder([]byte(strings.TrimPrefix(statement.Origin, summaryPrefix))))
+		key.takeover = summary.Takeover
+		imported = r.imports.exports[key]
+		imported.summaries = append(slices.Clip(imported.summaries), summary)
+	}
+	r.imports.exports[key] = imported
 }
 
 // listRowIDs returns the IDs of the rows that have been open.
@@ -107,9 +127,17 @@ func (r *Registry) ImportChunk(id manifest.FileID, chunk *export.Chunk, stationN
 			err = cmp.Or(err, p.resolveRowPosition(row), rows.Append(*row))
 		}
 	}
+	unchanged := history.Entry{
+		ID: id, Outcome: history.Duplicate,
+		Origin: string(custody.AppendIDSet(custody.AppendTakeoverID([]byte(unchangedPrefix), chunk.Takeover), chunk.Unchanged)),
+	}
+	if !chunk.Unchanged.IsEmpty() {
+		err = cmp.Or(err, rows.Append(unchanged))
+	}
 	if err = cmp.Or(err, rows.Sync(), r.recordImported(delivered)); err != nil {
 		return custody.IDSet{}, err
 	}
+	r.applyStatement(&unchanged)
 	if !r.history.CollectIDs().Union(r.listRowIDs()).ContainsAll(chunk.Exported) {
 		return custody.NewIDSet(id), nil
 	}
@@ -120,7 +148,7 @@ func (r *Registry) ImportChunk(id manifest.FileID, chunk *export.Chunk, stationN
 	if err := cmp.Or(rows.Append(receipt), rows.Sync(), r.completeRows()); err != nil {
 		return custody.IDSet{}, err
 	}
-	r.addSummary(id.Station, chunk.Summary)
+	r.applyStatement(&receipt)
 	r.options.Logger.Info("imported the rows of a station", "station", stationName, "row_count", chunk.Exported.Len())
 	return custody.NewIDSet(id, receipt.ID), nil
 }
@@ -199,13 +227,14 @@ func (p *planner) classifyImport(row *history.Entry) error {
 	}
 	archival := r.options.Restore.GetArchival()
 	isAwaitedCopy := func(other *history.Entry) bool {
-		return other.IsImported && other.Outcome != history.Duplicate && archival.IsAwaited(other.ID)
+		return other.Outcome != history.Duplicate && archival.IsAwaited(other.ID)
 	}
 	needsOwnHook := archival.IsAwaited(row.ID) && !slices.ContainsFunc(in.Copies, isAwaitedCopy)
 	mayBeDuplicate := !needsOwnHook && r.tree.IsAbsent(r.layout.GetVersionPath(row).String())
 	if latest := in.Latest; mayBeDuplicate && latest != nil && latest.SHA256 == row.SHA256 {
 		mayBeDuplicate = r.tree.IsAbsent(r.layout.GetVersionPath(latest).String())
-		if info, err := r.fs.Lstat(r.layout.GetOutputPath(row).String()); mayBeDuplicate && err == nil && info.ModTime().Equal(latest.ModTime) {
+		info, err := r.fs.Lstat(r.layout.GetOutputPath(row).String())
+		if mayBeDuplicate && in.MayInquireAboutLatest() && err == nil && info.ModTime().Equal(latest.ModTime) {
 			row.ModTime = latest.ModTime // as for an answered inquiry
 		}
 	}
@@ -260,9 +289,14 @@ func (r *Registry) AwaitsImport(id manifest.FileID) bool {
 
 // readAnswer returns the part of the knowledge of station that needs no set operation.
 func (r *Registry) readAnswer(station fleet.NodeID) *placement.Knowledge {
-	k := &placement.Knowledge{Order: r.options.CompareRuns, Accepted: *r.undecided.accepted.Load()}
-	k.Answer, k.IsExportRequired = r.options.Restore.GetTakeoverAnswer(station)
-	k.Exports = r.listExports(station, k.Answer.Takeover)
+	k := &placement.Knowledge{Order: r.options.CompareRuns}
+	if k.Answer, k.IsExportRequired = r.options.Restore.GetTakeoverAnswer(station); !k.IsExportRequired {
+		k.Accepted = *r.undecided.accepted.Load()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	imported := r.imports.exports[exportKey{station, k.Answer.Takeover}]
+	k.Exports, k.Unchanged = imported.summaries, imported.unchanged
 	return k
 }
 

@@ -19,7 +19,6 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
-	"courier/internal/storage/history/export"
 	"courier/internal/storage/vfs"
 )
 
@@ -85,7 +84,7 @@ type Registry struct {
 // New returns a registry that must be opened with [Registry.Load]. The end of lifetime cancels its reads.
 func New(lifetime context.Context, options Options) *Registry {
 	r := &Registry{options: options, fs: options.FS, layout: options.Layout, tree: options.Tree, lifetime: lifetime, Events: concurrency.NewSignal()}
-	r.undecided.staged, r.undecided.needsReview, r.imports.summaries = map[manifest.FileID]*Delivery{}, true, map[fleet.NodeID][]export.Summary{}
+	r.undecided.staged, r.undecided.needsReview, r.imports.exports = map[manifest.FileID]*Delivery{}, true, map[exportKey]importedExports{}
 	return r
 }
 

@@ -23,7 +23,7 @@ const (
 var ErrUndecided = errors.New(`an earlier base may have delivered a newer version; waiting for its station or for "courier confirm --accept-versions"`)
 
 type undecidedState struct {
-	accepted idfile.Set // [placement.Knowledge.Accepted]
+	accepted idfile.Set // [placement.Knowledge.Accepted], unless another takeover has followed
 
 	// Guarded by Registry.mutex.
 	files       custody.IDSet
@@ -142,5 +142,5 @@ func (p *planner) mustHookWait(entry *history.Entry) (bool, error) {
 		return false, nil
 	}
 	in, err := p.readHistory(entry)
-	return in.AwaitsImport(entry.ID) || in.MayHaveReplacedLatest(), err
+	return in.MustHookWait(), err
 }

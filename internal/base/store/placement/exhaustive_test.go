@@ -72,6 +72,8 @@ type state struct {
 
 	// occupant is the version that last took the path at either base, or -1. rank is the lowest index that it can stand for.
 	occupant, rank int
+	// isInverted reports that the operator has let an older content replace a newer one.
+	isInverted bool
 	// writeCounts and permittedCounts are by content.
 	writeCounts, permittedCounts [2]int
 }
@@ -179,7 +181,7 @@ func (m *model) takePath(s *state, index int) {
 	for rank < m.versionCount && m.getContent(rank) != m.getContent(index) {
 		rank++
 	}
-	if rank == m.versionCount && !s.isAccepted {
+	if s.isInverted = s.isInverted || rank == m.versionCount; s.isInverted && !s.isAccepted {
 		m.reportViolation(*s, "version %d replaces a newer one", index)
 	}
 	s.occupant, s.rank = index, min(max(rank, index), m.versionCount-1)
@@ -297,7 +299,7 @@ func (m *model) checkHook(s state, k *Knowledge) {
 	if s.latest < 0 {
 		return
 	}
-	if mustWait := k.AwaitsImport(m.newRow(s.latest).ID) || m.buildInput(s, s.latest, k).MayHaveReplacedLatest(); !mustWait || m.mutant == noWaitForHook {
+	if !m.buildInput(s, s.latest, k).MustHookWait() || m.mutant == noWaitForHook {
 		m.takePath(&s, s.latest)
 	}
 }
@@ -308,6 +310,8 @@ func (m *model) checkProgress(s state) {
 	switch hasEveryVersion := int((s.acked|s.staged)+1) == 1<<m.versionCount; {
 	case s.isAccepted && s.staged != 0:
 		m.reportViolation(s, "a version waits although the operator has accepted it")
+	case s.isAccepted && !s.isInverted && s.entries[newest].isRecorded && !m.forgotten.has(newest) && m.getContent(s.occupant) != m.getContent(newest):
+		m.reportViolation(s, "the newest version is dropped after the operator has accepted it")
 	case !s.isImported || !s.isConfirmed || s.isAccepted:
 	case s.staged != 0 && hasEveryVersion && !m.wasRestored:
 		m.reportViolation(s, "a version of an intact station waits for the operator")

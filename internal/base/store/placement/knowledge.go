@@ -20,8 +20,10 @@ type Knowledge struct {
 	IsExportRequired bool
 	// Settled are the files with an ack or an expiry. Unexplained have an ack, and neither an entry nor a row.
 	Settled, Unexplained custody.IDSet
-	// Accepted are the files that the operator has confirmed.
+	// Accepted are the files that the operator has confirmed since the takeover.
 	Accepted custody.IDSet
+	// Unchanged is [export.Chunk.Unchanged] of all chunks for the takeover.
+	Unchanged custody.IDSet
 }
 
 // AwaitsImport reports whether id must wait for the rows of its station. One of release 0.4.0 has none to send, so its new files do not.
@@ -29,15 +31,18 @@ func (k *Knowledge) AwaitsImport(id manifest.FileID) bool {
 	return k.IsExportRequired && len(k.Exports) == 0 && (!k.Answer.HasVersionList || !k.followsAnswer(id))
 }
 
-// KnowsLaterVersions reports whether each later version of entry that an earlier base can have delivered has an entry or a row.
-func (k *Knowledge) KnowsLaterVersions(entry *history.Entry) bool {
-	return k.Accepted.Contains(entry.ID) || k.provesLaterVersions(entry)
+// mayBeNewest reports whether entry need not wait for a version that has neither an entry nor a row. The operator and an
+// unchanged source end such a wait, but do not prove that there was no such version.
+func (k *Knowledge) mayBeNewest(entry *history.Entry) bool {
+	return k.Accepted.Contains(entry.ID) || k.Unchanged.Contains(entry.ID) || k.provesLaterVersions(entry, k.IsExportRequired)
 }
 
-func (k *Knowledge) provesLaterVersions(entry *history.Entry) bool {
+// provesLaterVersions reports whether each later version of entry that an earlier base can have delivered has an entry or a row.
+// Unless mayLackAcks, each such delivery has an ack.
+func (k *Knowledge) provesLaterVersions(entry *history.Entry, mayLackAcks bool) bool {
 	id := k.getVouchedID(entry)
 	isVouched := slices.ContainsFunc(k.Exports, func(e export.Summary) bool { return e.Vouched.Contains(id) })
-	return k.followsAnswer(id) || (isVouched || !k.IsExportRequired) && !k.precedesUnexplainedAck(id)
+	return k.followsAnswer(id) || (isVouched || !mayLackAcks) && !k.precedesUnexplainedAck(id)
 }
 
 // getVouchedID returns the ID whose later versions are those of entry.

@@ -120,7 +120,10 @@ func TestEveryDecision(t *testing.T) {
 			for index := range 4 {
 				in, group := test.in, ""
 				in.IsRequested = isRequested
-				in.WasRestored = index > 0
+				if in.WasRestored = index > 0; in.WasRestored {
+					in.Knowledge = new(*in.Knowledge)
+					in.Exports = []export.Summary{{Vouched: custody.NewEpochSet(7, 1)}}
+				}
 				later := newEntry(9, 'Z')
 				if later.ID.Epoch = in.Candidate.ID.Epoch; index == 2 {
 					in.OpenRows = append(slices.Clip(in.OpenRows), later)
@@ -171,12 +174,13 @@ func TestKnowsLaterVersions(t *testing.T) {
 		"accepted in a run after the answer":  {ofLaterRun, Knowledge{Unexplained: ofUnorderedRun, Answer: newAnswer(5)}, true},
 		"accepted before the answer":          {file, Knowledge{Unexplained: ofUnorderedRun, Answer: newAnswer(6)}, false},
 		"accepted by the operator":            {file, Knowledge{Unexplained: newIDSet(7), Accepted: newIDSet(5)}, true},
+		"unchanged in a watch":                {file, Knowledge{IsExportRequired: true, Unexplained: newIDSet(7), Unchanged: newIDSet(5)}, true},
 		"resend of a settled file":            {resend, Knowledge{IsExportRequired: true, Answer: newAnswer(6), Settled: newIDSet(5)}, true},
 		"replacement of a pending file":       {resend, Knowledge{IsExportRequired: true, Answer: newAnswer(6)}, false},
 	} {
 		test.knowledge.Order = compareRuns
-		if actual := test.knowledge.KnowsLaterVersions(test.entry); actual != test.expected {
-			t.Errorf("%s: KnowsLaterVersions() = %t, expected %t", name, actual, test.expected)
+		if actual := test.knowledge.mayBeNewest(test.entry); actual != test.expected {
+			t.Errorf("%s: mayBeNewest() = %t, expected %t", name, actual, test.expected)
 		}
 	}
 }

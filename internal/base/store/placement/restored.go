@@ -12,7 +12,7 @@ import (
 
 // isUncertain reports whether an earlier base may have delivered a later version that the history lacks.
 func (in Input) isUncertain() bool {
-	return !in.KnowsLaterVersions(in.Candidate) || !in.Accepted.Contains(in.Candidate.ID) && slices.ContainsFunc(in.OpenRows, func(row *history.Entry) bool {
+	return !in.mayBeNewest(in.Candidate) || !in.Accepted.Contains(in.Candidate.ID) && slices.ContainsFunc(in.OpenRows, func(row *history.Entry) bool {
 		return row.ContentKey() != in.Candidate.ContentKey() && in.Order.IsNewer(row, in.Candidate)
 	})
 }
@@ -42,21 +42,24 @@ func (in Input) isFollowedByRow(recorded *history.Entry) bool {
 }
 
 // MayHaveReplacedLatest reports whether an earlier base may have delivered another content between in.Latest and the
-// candidate, or after in.Latest if that is the candidate.
+// candidate, or after in.Latest if that is the candidate. The operator cannot rule that out, so a revert stays a revert.
 func (in Input) MayHaveReplacedLatest() bool {
 	return in.Latest != nil && !slices.ContainsFunc(in.listLatestCopies(), func(recorded *history.Entry) bool {
-		// The operator ends the wait of a hook, but a candidate that may follow another content stays a revert.
-		isWaived := in.Candidate.ID == in.Latest.ID && in.Accepted.Contains(recorded.ID)
-		return isWaived || in.provesLaterVersions(recorded) && !in.isFollowedByRow(recorded)
+		return in.provesLaterVersions(recorded, in.WasRestored) && !in.isFollowedByRow(recorded)
 	})
 }
 
 // HasSignOfReplacement is [Input.MayHaveReplacedLatest] without the mere possibility of a delivery that has left no trace.
 func (in Input) HasSignOfReplacement() bool {
-	waived := *in.Knowledge
-	waived.IsExportRequired = false
-	in.Knowledge = &waived
+	in.WasRestored = false
 	return in.MayHaveReplacedLatest()
+}
+
+// MustHookWait reports whether an earlier base may have uploaded a later version than the candidate, which has its path.
+func (in Input) MustHookWait() bool {
+	return in.AwaitsImport(in.Candidate.ID) || in.Latest != nil && !slices.ContainsFunc(in.listLatestCopies(), func(recorded *history.Entry) bool {
+		return in.Accepted.Contains(recorded.ID) || in.mayBeNewest(recorded) && !in.isFollowedByRow(recorded)
+	})
 }
 
 // KnowsEveryOccupant returns [Input.IsPathRecorded]. It relies on no confirmation by the operator. The hook of an
@@ -66,8 +69,13 @@ func (in Input) KnowsEveryOccupant() bool {
 	if slices.ContainsFunc(in.OpenRows, followsLatest) || slices.ContainsFunc(in.Competitors, func(other *history.Entry) bool { return other.IsImported }) {
 		return false
 	}
-	return in.knowsAllVersions() || in.Latest != nil && in.provesLaterVersions(in.Latest) &&
+	return in.knowsAllVersions() || in.Latest != nil && in.provesLaterVersions(in.Latest, true) &&
 		(in.followsAnswer(in.Latest.ID) || slices.ContainsFunc(in.Exports, func(e export.Summary) bool { return e.Vouched.Contains(in.Latest.ID) }))
+}
+
+// MayInquireAboutLatest reports whether the candidate can be the question of a restored store whether the base has in.Latest.
+func (in Input) MayInquireAboutLatest() bool {
+	return in.Candidate.Version > restoredVersionGap && in.Candidate.ID.Epoch != in.Latest.ID.Epoch && in.Order.IsNewer(in.Candidate, in.Latest)
 }
 
 // ClassifyImport returns the outcome of a candidate that an earlier base has delivered. mayBeDuplicate reports that the

@@ -33,6 +33,9 @@ type Chunk struct {
 	Summary
 	// Exported has the IDs of the rows of all chunks.
 	Exported custody.IDSet
+	// Unchanged are those of Rows that precede the restore of the store, and that a watch would otherwise accept as the newest
+	// versions of their paths.
+	Unchanged custody.IDSet
 	// Rows have the outcome [history.Delivered] if the station has their acks, and otherwise [history.Expired].
 	Rows []history.Entry
 }
@@ -56,7 +59,7 @@ func ReadSummary(d *wire.Decoder) Summary {
 
 // Encode returns the payload of c.
 func (c *Chunk) Encode() []byte {
-	plain := custody.AppendIDSet(AppendSummary(nil, c.Summary), c.Exported)
+	plain := custody.AppendIDSet(custody.AppendIDSet(AppendSummary(nil, c.Summary), c.Exported), c.Unchanged)
 	var row []byte
 	for index := range c.Rows {
 		row = history.AppendEntry(row[:0], c.Rows[index])
@@ -76,7 +79,7 @@ func Decode(station fleet.NodeID, payload []byte) (*Chunk, error) {
 	if err != nil || len(plain) > MaxBytes {
 		d.Failf("%d bytes with the limit %d, error %v", len(plain), MaxBytes, err)
 	}
-	c := &Chunk{Summary: ReadSummary(d), Exported: custody.ReadIDSet(d)}
+	c := &Chunk{Summary: ReadSummary(d), Exported: custody.ReadIDSet(d), Unchanged: custody.ReadIDSet(d)}
 	for d.Len() > 0 && d.Err() == nil {
 		row, err := history.DecodeEntry(d.ReadBytes())
 		isOwn := row.ID.Station == station && row.ID.IsFile() && (!row.IsResend() || row.ResendOf.Station == station)
