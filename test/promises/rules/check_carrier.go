@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // A carrier is a bundle or an improved payload. Relays list it under an ID of its own, so the rules
@@ -35,9 +36,31 @@ func (id *idState) wasAckedBetween(firstIndex, lastIndex int) bool {
 	})
 }
 
-// isAckedCarrier reports whether the present base has acked every member of id. A station that has lost its store may not have listed all.
+// isAckedCarrier reports whether the present base has acked every member of id.
 func (c *checker) isAckedCarrier(id *idState) bool {
-	return len(id.members) > 0 && id.members[0].file != nil && !c.hasStationLostStore(id.members[0].file) && id.wasAckedBetween(c.getNode(RoleBase).lossIndex, c.index)
+	return len(id.members) > 0 && c.wasAckedBy(id, c.index)
+}
+
+// wasAckedBy reports whether the present base listed the ack of id by the event at index. A station that has lost its store
+// may not have listed all members of a carrier.
+func (c *checker) wasAckedBy(id *idState, index int) bool {
+	hasAllMembers := len(id.members) == 0 || id.members[0].file != nil && !c.hasStationLostStore(id.members[0].file)
+	return hasAllMembers && id.wasAckedBetween(c.getNode(RoleBase).lossIndex, index)
+}
+
+// mayHaveSettledMember reports whether no listing has named a member of the bundle id, and a version that its station has lost
+// without naming its carrier was settled before the event at index.
+func (c *checker) mayHaveSettledMember(id *idState, index int) bool {
+	if len(id.members) > 0 || !hasSequenceFrom(id.id, firstBundleSequence) {
+		return false
+	}
+	station, _, _ := strings.Cut(id.id, "-")
+	for text, version := range c.ids {
+		if other, _, _ := strings.Cut(text, "-"); other == station && version.file != nil && c.hasStationLostStore(version.file) && len(version.carriers) == 0 && version.isSettledBefore(index) {
+			return true
+		}
+	}
+	return false
 }
 
 // findCarrierExemption excuses the withdrawal w from a carrier only if it can excuse that for each unsettled member.

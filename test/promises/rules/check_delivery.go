@@ -135,6 +135,7 @@ func (c *checker) forgetDeliveries(snapshotIndex int) {
 			c.Counts["deliveries that a restored base forgot"]++
 		}
 		file.isAckLost = file.isAckLost || file.ackReturnIndex > snapshotIndex
+		file.isUnrecorded = file.isUnrecorded || file.rowReturnIndex > snapshotIndex
 	}
 }
 
@@ -160,9 +161,7 @@ func (c *checker) checkAcceptanceOfVersions() {
 	c.acceptanceIndex = c.index
 	var exemption Exemption
 	for _, file := range c.files {
-		if next := c.findDoubtExemption(file); next != "" && (exemption == "" || exemption == exemptionUnconfirmedWatch) {
-			exemption = next
-		}
+		exemption = cmp.Or(exemption, c.findDoubtExemption(file))
 	}
 	c.checkRuleUnless(exemption, ruleRecovery, false, "the base needs --accept-versions")
 	lines := c.getNode(RoleBase).lines
@@ -179,9 +178,7 @@ func (c *checker) checkAcceptanceOfVersions() {
 // expired or lost a later version.
 func (c *checker) findDoubtExemption(file *fileState) Exemption {
 	hasExpiredSuccessor := slices.ContainsFunc(file.path.versions[file.Version+1:], func(later *fileState) bool { return later.countExpiries() > 0 })
-	hasLostStore := c.hasStationLostStore(file)
-	return cmp.Or(exemptionUnconfirmed.grantIf(hasLostStore && !file.isWatchedNow()), exemptionExpiredSuccessor.grantIf(hasExpiredSuccessor),
-		exemptionUnconfirmedWatch.grantIf(hasLostStore))
+	return cmp.Or(exemptionUnconfirmed.grantIf(c.hasStationLostStore(file) && !file.isWatchedNow()), exemptionExpiredSuccessor.grantIf(hasExpiredSuccessor))
 }
 
 // findAcceptanceExemption applies if the operator has let older versions replace file, of which no node has a trace or an ack.
@@ -241,8 +238,8 @@ func (c *checker) checkAck(e ListingEvent, line FileLine) {
 	}
 	if listed := c.findFile(line.GetKey()); listed != nil {
 		c.creditEquivalentDelivery(listed)
-		if e.Role == RoleBase && (len(listed.ids) <= 1 || !strings.Contains(line.Destination, line.ID)) { // not another ID in versions/
-			listed.isUnrecorded = false
+		if listed.isUnrecorded && e.Role == RoleBase && (len(listed.ids) <= 1 || !strings.Contains(line.Destination, line.ID)) { // not another ID in versions/
+			listed.isUnrecorded, listed.rowReturnIndex = false, c.index
 		}
 	}
 	if id.file != nil {

@@ -77,7 +77,7 @@ func (c *checker) checkPieces(e ListingEvent, node *nodeState, lines map[string]
 	ackedPieceCount, ackedBytes := 0, 0
 	for _, previous := range node.lines {
 		id := c.getID(previous.ID)
-		if id.wasAckedBetween(c.getNode(RoleBase).lossIndex, node.doneIndex) {
+		if c.wasAckedBy(id, node.doneIndex) {
 			c.checkRule(ruleDone, len(lines[id.id].PieceIndexes) == 0, "%s still has pieces of %s after a done contact with the base", e.Node, id)
 			ackedPieceCount += len(previous.PieceIndexes)
 			ackedBytes += previous.SizeBytes / max(previous.RequiredPieces, 1) * len(previous.PieceIndexes)
@@ -136,7 +136,7 @@ func (c *checker) canBeReplaced(id *idState) bool {
 
 func (c *checker) findWithdrawalExemption(id *idState, eventIndex int) Exemption {
 	return cmp.Or(
-		exemptionUnnamedID.grantIf(c.isSettledWithoutName(id)),
+		exemptionUnnamedID.grantIf(c.isSettledWithoutName(id) || c.mayHaveSettledMember(id, eventIndex)),
 		exemptionReplacedDelta.grantIf(c.canBeReplaced(id) && id.unreplacedIndex < eventIndex),
 	)
 }

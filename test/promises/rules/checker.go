@@ -72,8 +72,9 @@ type fileState struct {
 	hasUnrecordedID bool
 	// isAckLost reports that the base has not listed any of the IDs as delivered since then.
 	isAckLost bool
-	// ackReturnIndex is the listing that last cleared isAckLost. The restore of an earlier backup loses the ack again.
-	ackReturnIndex int
+	// ackReturnIndex and rowReturnIndex are the listings that last cleared isAckLost and isUnrecorded. The restore of an earlier
+	// backup sets them again.
+	ackReturnIndex, rowReturnIndex int
 	// wasUnfinished reports that a node has listed the file as an unfinished version.
 	wasUnfinished bool
 	maxRowCount   int

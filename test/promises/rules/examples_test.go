@@ -128,6 +128,7 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		return ListingEvent{Node: "r1", Role: RoleRelay, Lines: []FileLine{{ID: id, State: StateAccepted, RequiredPieces: 2, PieceIndexes: indexes}}}
 	}
 	bundled, released := eventList{accepted, listMember(bundleID, ""), listCarrier(bundleID, 0)}, eventList{listStation(), listRelay("r1")}
+	bundleGivenUp := eventList{ExpiryEvent{IDs: []string{bundleID}, AreLost: true}, released}
 
 	hasFailed := map[Rule]bool{}
 	for name, test := range map[string]struct {
@@ -284,6 +285,8 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"forgotten delivery into versions/ excuses no other hook": {[]Event{secondWithoutHook, newAppearance(first, true, 2), FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 2}, stationGone}, []Rule{ruleHookRuns, ruleHookRuns}},
 
 		"second restore loses the returned ack": {[]Event{accepted, newAppearance(first, false, 1), restored, ackReturned, FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 4}, stationGone}, nil},
+		"second restore loses the imported row": {[]Event{accepted, newAppearance(first, false, 1), restored, acked, FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 4}, stationGone}, nil},
+		"second restore keeps the imported row": {[]Event{accepted, newAppearance(first, false, 1), restored, acked, FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 5}, stationGone}, []Rule{ruleHookRuns, ruleHookRuns}},
 		"second restore keeps the returned ack": {[]Event{accepted, newAppearance(first, false, 1), restored, ackReturned, FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 5}, stationGone}, []Rule{ruleHookRuns}},
 
 		"push is damaged on its relay":        {[]Event{listStation(), newPush("p"), flipPush("r1"), ContactDoneEvent{late, "r1"}, baseWiped}, nil},
@@ -297,12 +300,15 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 
 		"a part every 45 s": {[]Event{ListingEvent{Node: "r1", StatusCounts: FileCounts{PieceCount: 80}}, ParkingEvent{"r1", 1, time.Hour}}, []Rule{rulePartCount}},
 
-		"bundle is freed after its member":   {[]Event{bundled, delivered, listCarrier(bundleID), released}, nil},
-		"bundle loses a piece":               {[]Event{bundled, listCarrier(bundleID), delivered, released}, []Rule{rulePiece}},
-		"replaced bundle is freed":           {[]Event{bundled, listMember(laterBundleID, ""), listCarrier(laterBundleID, 0), delivered, released}, nil},
-		"later bundle loses a piece":         {[]Event{bundled, listMember(laterBundleID, ""), listCarrier(laterBundleID, 0), listRelay("r1"), delivered, released}, []Rule{rulePiece}},
-		"improved payload loses a piece":     {[]Event{accepted, listMember("", improvementID), listCarrier(improvementID, 0), listRelay("r1"), delivered, released}, []Rule{rulePiece}},
-		"done without the ack of the bundle": {[]Event{bundled, delivered, acked, ContactDoneEvent{late, "r1"}, listCarrier(bundleID, 0), released}, []Rule{ruleDone}},
+		"bundle is freed after its member":      {[]Event{bundled, delivered, listCarrier(bundleID), released}, nil},
+		"bundle loses a piece":                  {[]Event{bundled, listCarrier(bundleID), delivered, released}, []Rule{rulePiece}},
+		"replaced bundle is freed":              {[]Event{bundled, listMember(laterBundleID, ""), listCarrier(laterBundleID, 0), delivered, released}, nil},
+		"later bundle loses a piece":            {[]Event{bundled, listMember(laterBundleID, ""), listCarrier(laterBundleID, 0), listRelay("r1"), delivered, released}, []Rule{rulePiece}},
+		"improved payload loses a piece":        {[]Event{accepted, listMember("", improvementID), listCarrier(improvementID, 0), listRelay("r1"), delivered, released}, []Rule{rulePiece}},
+		"done without the ack of the bundle":    {[]Event{bundled, delivered, acked, ContactDoneEvent{late, "r1"}, listCarrier(bundleID, 0), released}, []Rule{ruleDone}},
+		"lost store has listed only one member": {[]Event{bundled, wiped, delivered, acked, ContactDoneEvent{late, "r1"}, listCarrier(bundleID, 0), released}, nil},
+		"lost store has listed no member":       {[]Event{accepted, listCarrier(bundleID, 0), wiped, delivered, listCarrier(bundleID), bundleGivenUp}, nil},
+		"unlisted bundle loses a piece":         {[]Event{accepted, listCarrier(bundleID, 0), wiped, listCarrier(bundleID), delivered, bundleGivenUp}, []Rule{rulePiece}},
 
 		"daemon exits":       {[]Event{FailureEvent{"exit"}}, []Rule{ruleService}},
 		"relay knows a path": {[]Event{ListingEvent{Role: RoleRelay, Lines: []FileLine{{ID: "1", Path: "a"}}}}, []Rule{ruleSecrecy}},

@@ -34,7 +34,6 @@ const (
 	exemptionUnackedVersion    Exemption = "unacked-version"
 	exemptionAmbiguousRevert   Exemption = "ambiguous-revert"
 	exemptionUnconfirmed       Exemption = "unconfirmed"
-	exemptionUnconfirmedWatch  Exemption = "unconfirmed-watch" // a known issue, and no limit
 	exemptionExpiredSuccessor  Exemption = "expired-successor"
 	exemptionExportQuota       Exemption = "export-quota"
 )
