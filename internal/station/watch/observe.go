@@ -240,6 +240,8 @@ func (s *scan) updateAttributes(tracked *trackedFile, o *observation) {
 	switch {
 	case predatesStore:
 		tracked.novelty, tracked.priority = noveltyPredatesStore, manifest.PriorityBulk
+	case o.latest != nil && o.latest.State == fleet.FileSourceLost && o.latest.MatchesAttributes(o.info): // A higher priority would need a second ID.
+		tracked.novelty, tracked.priority = noveltyNew, o.latest.Priority
 	case isLikelyAccepted:
 		tracked.novelty = noveltyLikelyAccepted
 	default:
