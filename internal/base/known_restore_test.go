@@ -62,3 +62,20 @@ func TestResendAfterAnExpiredSuccessorWaitsForTheOperatorAtARestoredBase(t *test
 		x.expectOutput("table", "1")
 	})
 }
+
+func TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor(t *testing.T) {
+	knownbug.Expect(t, "waiting-versions-fill-relays", "version_unconfirmed")
+	runRestoreTest(t, func(x restoreFleet) {
+		restore := x.backUpNode(x.base)
+		x.station.Send("day", 600_000, api.SendOptions{})
+		x.fast.Visit(x.station)
+		x.station.Send("day", 590_000, api.SendOptions{})
+		x.slow.Visit(x.station) // This relay is then lost.
+		restore()
+		for range 3 {
+			x.answerRequests()
+			x.confirmBase(api.Confirmation{})
+		}
+		x.expectWarning("version_unconfirmed", false)
+	})
+}

@@ -51,3 +51,16 @@ func TestAcceptanceDoesNotOutlastTheNextRestore(t *testing.T) {
 		}
 	})
 }
+
+func TestSecondIDOfAFileThatAnAcceptanceHasReleasedIsADuplicate(t *testing.T) {
+	x, original := newMemoryFixture(t), newSource(1, "a", 10)
+	x.restoreBase(newAnsweredState(3, custody.IDSet{}), testExport{wasRestored: true})
+	x.sendFiles(original)
+	x.acceptVersions()
+	x.expectOutcome(original, history.Delivered)
+	x.removeOutput()
+	x.acceptVersions()
+	repeat := newSource(2, "a", 0, copyContentOf(original))
+	x.sendFiles(repeat)
+	x.expectOutcome(repeat, history.Duplicate)
+}

@@ -291,7 +291,7 @@ func (r *Registry) AwaitsImport(id manifest.FileID) bool {
 func (r *Registry) readAnswer(station fleet.NodeID) *placement.Knowledge {
 	k := &placement.Knowledge{Order: r.options.CompareRuns}
 	if k.Answer, k.IsExportRequired = r.options.Restore.GetTakeoverAnswer(station); !k.IsExportRequired {
-		k.Accepted = *r.undecided.accepted.Load()
+		k.Accepted, k.PrecedeAcceptance = *r.undecided.accepted.Load(), *r.undecided.precedeAcceptance.Load()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

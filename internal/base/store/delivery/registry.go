@@ -99,7 +99,7 @@ func (r *Registry) Load() error {
 			return err
 		}
 	}
-	if err := errors.Join(r.openRows(false), r.undecided.accepted.OpenFile(r.LocateIDFile(acceptedFileName)), r.loadUnconfirmed()); err != nil {
+	if err := errors.Join(r.openRows(false), r.loadUndecided()); err != nil {
 		return err
 	}
 	r.reportDelivered(r.history.CollectIDs())

@@ -14,7 +14,8 @@ import (
 // waits. Nothing of that is stored: a start finds such files again.
 
 const (
-	acceptedFileName = "accepted"
+	acceptedFileName          = "accepted"
+	precedeAcceptanceFileName = "precede-acceptance"
 	// maxReviewsPerCall bounds the time for which a review keeps deliveries waiting.
 	maxReviewsPerCall = 256
 )
@@ -23,13 +24,20 @@ const (
 var ErrUndecided = errors.New(`an earlier base may have delivered a newer version; waiting for its station or for "courier confirm --accept-versions"`)
 
 type undecidedState struct {
-	accepted idfile.Set // [placement.Knowledge.Accepted], unless another takeover has followed
+	// These are the fields of [placement.Knowledge], unless another takeover has followed.
+	accepted, precedeAcceptance idfile.Set
 
 	// Guarded by Registry.mutex.
 	files       custody.IDSet
 	staged      map[manifest.FileID]*Delivery // those of files that have no entry
 	unreviewed  custody.IDSet                 // the rest of the current pass over files
 	needsReview bool                          // another pass must follow
+}
+
+// loadUndecided requires the history.
+func (r *Registry) loadUndecided() error {
+	u := &r.undecided
+	return errors.Join(u.accepted.OpenFile(r.LocateIDFile(acceptedFileName)), u.precedeAcceptance.OpenFile(r.LocateIDFile(precedeAcceptanceFileName)), r.loadUnconfirmed())
 }
 
 // markUndecided takes the delivery of a staged file, or nil.
@@ -52,6 +60,11 @@ func (r *Registry) ListUndecided() custody.IDSet {
 
 // AcceptVersions durably confirms the delivered and the undecided files, and stagedIDs, in place of their stations.
 func (r *Registry) AcceptVersions(stagedIDs custody.IDSet) error {
+	if _, isFirst := r.options.Restore.GetTakeoverAnswer(0); isFirst || r.undecided.accepted.Load().IsEmpty() {
+		if err := r.undecided.precedeAcceptance.AddIDs(r.ListDelivered()); err != nil {
+			return err
+		}
+	}
 	return r.undecided.accepted.AddIDs(r.ListDelivered().Union(r.ListUndecided()).Union(stagedIDs))
 }
 

@@ -18,7 +18,7 @@ func TestAcceptedVersionIsNoDuplicateAfterAnUnexplainedAck(t *testing.T) {
 	revert := &history.Entry{ID: getID(2), Path: "a", Version: 3}
 	knowledge := &Knowledge{
 		Order: func(fleet.NodeID, fleet.Epoch, fleet.Epoch) int { return 0 }, IsExportRequired: true,
-		Unexplained: custody.NewIDSet(getID(1)), Accepted: custody.NewIDSet(recorded.ID, revert.ID),
+		Unexplained: custody.NewIDSet(getID(1)), Accepted: custody.NewIDSet(recorded.ID, revert.ID), PrecedeAcceptance: custody.NewIDSet(recorded.ID),
 	}
 	in := Input{
 		Knowledge: knowledge, Candidate: revert, Latest: recorded, WasRestored: true,

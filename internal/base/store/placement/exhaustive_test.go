@@ -68,6 +68,7 @@ type state struct {
 	entries                             [maxVersionCount]modelEntry
 	latest                              int // the index of the entry that owns the path, or -1
 	acked, open, staged, arrived        bitSet
+	precedeAcceptance                   bitSet
 	isImported, isConfirmed, isAccepted bool
 
 	// occupant is the version that last took the path at either base, or -1. rank is the lowest index that it can stand for.
@@ -125,7 +126,7 @@ func (m *model) buildKnowledge(s state) *Knowledge {
 		}
 	}
 	if k.Unexplained = m.collectIDs(unexplained); s.isAccepted {
-		k.Accepted = m.collectIDs(0xff)
+		k.Accepted, k.PrecedeAcceptance = m.collectIDs(0xff), m.collectIDs(s.precedeAcceptance)
 	}
 	if s.isImported && m.wasRestored && m.mutant != everyStoreVouches {
 		k.Exports = []export.Summary{{Vouched: custody.NewEpochSet(7, 2), WasRestored: true}}
@@ -286,6 +287,11 @@ func (m *model) visitState(s state) {
 	}
 	accepted := m.confirmBase(s)
 	m.visitState(accepted)
+	for index, entry := range s.entries {
+		if entry.isRecorded && !s.isAccepted {
+			accepted.precedeAcceptance = accepted.precedeAcceptance.with(index)
+		}
+	}
 	accepted.isAccepted = true
 	m.visitState(accepted)
 	m.checkHook(s, k)

@@ -22,6 +22,8 @@ type Knowledge struct {
 	Settled, Unexplained custody.IDSet
 	// Accepted are the files that the operator has confirmed since the takeover.
 	Accepted custody.IDSet
+	// PrecedeAcceptance are those of Accepted that the history already had when the operator first did so.
+	PrecedeAcceptance custody.IDSet
 	// Unchanged is [export.Chunk.Unchanged] of all chunks for the takeover.
 	Unchanged custody.IDSet
 }

@@ -44,7 +44,10 @@ func (in Input) isFollowedByRow(recorded *history.Entry) bool {
 // MayHaveReplacedLatest reports whether an earlier base may have delivered another content between in.Latest and the
 // candidate, or after in.Latest if that is the candidate. The operator cannot rule that out, so a revert stays a revert.
 func (in Input) MayHaveReplacedLatest() bool {
-	return in.Latest != nil && !slices.ContainsFunc(in.listLatestCopies(), func(recorded *history.Entry) bool {
+	if in.Latest == nil || !in.Accepted.IsEmpty() && !in.Latest.IsImported && !in.PrecedeAcceptance.Contains(in.Latest.ID) {
+		return false // This base has delivered it since, in place of any such content.
+	}
+	return !slices.ContainsFunc(in.listLatestCopies(), func(recorded *history.Entry) bool {
 		return in.provesLaterVersions(recorded, in.WasRestored) && !in.isFollowedByRow(recorded)
 	})
 }
