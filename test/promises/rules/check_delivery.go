@@ -178,7 +178,8 @@ func (c *checker) checkAcceptanceOfVersions() {
 // expired or lost a later version.
 func (c *checker) findDoubtExemption(file *fileState) Exemption {
 	hasExpiredSuccessor := slices.ContainsFunc(file.path.versions[file.Version+1:], func(later *fileState) bool { return later.countExpiries() > 0 })
-	return cmp.Or(exemptionUnconfirmed.grantIf(c.hasStationLostStore(file) && !file.isWatchedNow()), exemptionExpiredSuccessor.grantIf(hasExpiredSuccessor))
+	isOffered := file.isWatchedNow() && file.countExpiries() == 0
+	return cmp.Or(exemptionUnconfirmed.grantIf(c.hasStationLostStore(file) && !isOffered), exemptionExpiredSuccessor.grantIf(hasExpiredSuccessor))
 }
 
 // findAcceptanceExemption applies if the operator has let older versions replace file, of which no node has a trace or an ack.
