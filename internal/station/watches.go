@@ -27,7 +27,7 @@ func (s *Service) createWatchers() error {
 			Watch: settings, DefaultLossTolerance: s.Config.LossTolerance, ExcludedDirectories: ownDirectories,
 			StateDirectory: role.LocateStore(s.Directory, fleet.RoleStation), GetRestoredAt: s.Node.Lineage.GetRestoredAt,
 			PrecedesRestore: s.precedesRestore, IsConnected: s.isConnected, GetArchivedAt: s.getArchivedAt, Removals: &s.removals,
-			Station: watchedStore{s.store}, FS: s.FS, Clock: s.Clock, Logger: s.Logger, ReportMissed: s.addMissedFile,
+			Station: watchedStore{s.store, s.Node.Lineage}, FS: s.FS, Clock: s.Clock, Logger: s.Logger, ReportMissed: s.addMissedFile,
 			SaveReports: s.saveDays, NotifyActivity: s.notifyContacts,
 		})
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"courier/internal/api"
 	"courier/test/promises/rules"
 )
 
@@ -20,5 +21,31 @@ func TestScenarioFullRelayKeepsItsAcksAcrossACrash(test *testing.T) {
 		if err != nil || status.DeliveredFiles != 1 {
 			t.recordEvent(rules.FailureEvent{Description: "the relay has lost the ack of a done contact"})
 		}
+	})
+}
+
+// The start on a full disk cannot save the run, which the next start would take for one from before the restore.
+func TestScenarioRestoredStationAcceptsAFileOnceAfterAFullDisk(test *testing.T) {
+	runScenario(test, nil, func(t *trial) {
+		station := t.stations[0]
+		station.loseState(rules.FaultRollback)
+		station.stopProcess()
+		station.limitDisk(0)
+		station.ensureProcess()
+		station.replaceFile(station.addWatchedFile(rules.RemoveNever), newIncompressibleContent(1, 1000))
+		for range 2 {
+			station.isFull = false // which passTime would otherwise end
+			t.passTime(settleTime)
+		}
+		station.freeDisk()
+		_, err := api.ScanEndpoint.Call(context.Background(), station.getClient(), api.Empty{})
+		station.killProcess()
+		t.requireSuccess(err)
+		for _, path := range station.listStoredFiles("watch-*.log") { // It was not synced yet.
+			t.requireSuccess(station.disk.Remove(path))
+		}
+		station.ensureProcess()
+		t.passTime(2 * settleTime)
+		station.recordListing()
 	})
 }
