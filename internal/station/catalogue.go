@@ -97,7 +97,7 @@ func (s *Service) PrepareContact(ctx context.Context) {
 
 // publishCatalogue adds the files accepted so far to the catalogue, until ctx ends.
 func (s *Service) publishCatalogue(ctx context.Context) {
-	s.publisher.addMembers(s.store.GetMemberIDs())
+	s.publisher.addMembers(s.store.Members().GetPendingIDs())
 	// Files that arrive meanwhile wait for the next call, so that a range is not sealed for each.
 	for range s.publisher.countAddedIDs() + 1 { // One more awaits a range that another call is sealing.
 		if ctx.Err() != nil || !s.publishNextRange() {
@@ -150,7 +150,7 @@ func (s *Service) listFileEntries(first manifest.FileID) (entries []catalogue.En
 // listBundleEntries returns entries with the members in place of a path. They tell the base who holds a member, and a
 // station that loses its store that relays may still deliver its members.
 func (s *Service) listBundleEntries(first manifest.FileID) (entries []catalogue.Entry) {
-	for _, bundle := range s.store.ListBundles() {
+	for _, bundle := range s.store.Members().ListBundles() {
 		if catalogue.LocateRange(bundle.ID) == first {
 			entries = append(entries, catalogue.Entry{
 				ID: bundle.ID, Path: catalogue.EncodeMembers(bundle.Members), SizeBytes: bundle.SizeBytes, ModTime: bundle.AcceptedAt, AcceptedAt: bundle.AcceptedAt,

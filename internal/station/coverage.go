@@ -328,7 +328,7 @@ func (s *Service) ListUnfinished(query api.FileQuery) (files []api.File, err err
 	if err != nil {
 		return nil, err
 	}
-	entries, err := s.store.ListUnfinished()
+	entries, err := s.store.History().ListUnfinished()
 	for _, entry := range entries {
 		if filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
 			files = append(files, s.DescribeEntry(entry, fleet.FileDelivered))

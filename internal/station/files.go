@@ -33,7 +33,7 @@ func (s *Service) listParts(_ context.Context, filter history.Filter, _ bool, em
 			return err
 		}
 	}
-	for _, bundle := range s.store.ListBundles() {
+	for _, bundle := range s.store.Members().ListBundles() {
 		if !filter.Matches(bundle.ID, bundle.AcceptedAt, "") {
 			continue
 		}
@@ -50,7 +50,7 @@ func (s *Service) listParts(_ context.Context, filter history.Filter, _ bool, em
 }
 
 // ListDayTotals implements [role.Service].
-func (s *Service) ListDayTotals() []history.DayTotal { return s.store.ListDayTotals() }
+func (s *Service) ListDayTotals() []history.DayTotal { return s.store.History().ListDayTotals() }
 
 func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, query api.FileQuery, emit func(api.File) error) error {
 	filter.SkipsVersionLookup = true // describeFile does not read Entry.IsSuperseded.

@@ -26,13 +26,13 @@ func (s *Service) listMemberDays(ctx context.Context) (map[string]custody.IDSet,
 		return nil, err
 	}
 	defer days.lock.Release(1)
-	pending := s.store.GetMemberIDs()
+	pending := s.store.Members().GetPendingIDs()
 	if pending.Equal(days.examined) {
 		return days.byDate, nil
 	}
 	var examined custody.IDSetBuilder
 	added, datesByHours := idsByDate{}, map[[2]time.Time][]string{}
-	err := s.store.VisitMemberSpans(ctx, pending.Subtract(days.examined), func(span backlog.Span) {
+	err := s.store.Members().VisitSpans(ctx, pending.Subtract(days.examined), func(span backlog.Span) {
 		hours := [2]time.Time{span.AcceptedAt.UTC().Truncate(time.Hour), span.ModifiedAt.UTC().Truncate(time.Hour)}
 		if datesByHours[hours] == nil {
 			datesByHours[hours] = listDates(span.AcceptedAt, span.ModifiedAt, 0)

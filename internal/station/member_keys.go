@@ -37,7 +37,7 @@ func (s *Service) loadMemberKeys() {
 		saved = nil
 	}
 	generations, builders := map[fleet.Epoch]uint64{s.Node.Epoch: s.Identity.Generation}, map[uint64]*custody.IDSetBuilder{}
-	for first, last := range s.store.GetMemberIDs().Ranges() {
+	for first, last := range s.store.Members().GetPendingIDs().Ranges() {
 		generation := max(saved[first.Epoch], 1)
 		if generations[first.Epoch] = generation; generation == s.Identity.Generation {
 			continue
@@ -48,7 +48,7 @@ func (s *Service) loadMemberKeys() {
 		builders[generation].AddRange(first, int(last.Sequence-first.Sequence)+1)
 	}
 	s.memberKeys.earlier = map[uint64]custody.IDSet{}
-	waiting := s.store.GetWaitingIDs()
+	waiting := s.store.Members().GetWaitingIDs()
 	for generation, builder := range builders {
 		if members := builder.Build().Intersect(waiting); !members.IsEmpty() {
 			s.memberKeys.earlier[generation] = members

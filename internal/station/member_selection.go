@@ -26,7 +26,7 @@ func (s *Service) omitUnselectedMembers(ctx context.Context, listing *store.List
 	var selected, unselected custody.IDSetBuilder
 	if query.State != "" || query.ReasonCode != "" {
 		baseFreeBytes := s.GetBaseFreeBytes()
-		role.ScanInBatches(s.Node, s.store.ListMemberGroups(), func(state *node.State, group backlog.Group) {
+		role.ScanInBatches(s.Node, s.store.Members().ListGroups(), func(state *node.State, group backlog.Group) {
 			result := diagnosis.DiagnoseFile(state.Scheduler, diagnosis.File{Header: group.Header}, baseFreeBytes)
 			if result.Matches(query) || !group.ID.IsBundle() && slices.Contains(reasonsBySize, query.ReasonCode) {
 				selected.AddSet(group.Members)
@@ -40,7 +40,7 @@ func (s *Service) omitUnselectedMembers(ctx context.Context, listing *store.List
 		return nil
 	}
 	var otherDays custody.IDSetBuilder
-	err := s.store.VisitMemberSpans(ctx, listing.GetMembers(), func(span backlog.Span) {
+	err := s.store.Members().VisitSpans(ctx, listing.GetMembers(), func(span backlog.Span) {
 		if !(api.File{AcceptedAt: span.AcceptedAt.UTC(), ModifiedAt: span.ModifiedAt.UTC()}).CountsOnOtherDay(query.CountsOn) {
 			otherDays.AddRange(span.First, span.Count)
 		}

@@ -29,7 +29,7 @@ func (s *Service) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result))
 			visit(file, diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes))
 		}
 	})
-	role.ScanInBatches(s.Node, s.store.ListMemberGroups(), func(state *node.State, group backlog.Group) {
+	role.ScanInBatches(s.Node, s.store.Members().ListGroups(), func(state *node.State, group backlog.Group) {
 		file := diagnosis.File{Header: group.Header, MemberCount: group.FileCount}
 		result := diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes)
 		file.ID, file.SizeBytes = group.OldestID, group.PayloadBytes

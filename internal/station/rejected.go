@@ -67,7 +67,7 @@ func (s *Service) listRejectedPayloads(ctx context.Context) []manifest.FileID {
 		// Relays carry any bundle of a revoked key, and the base applies the cut-off to each member.
 		var members custody.IDSetBuilder
 		generation := keyring.FindSignerGeneration(m)
-		for id := range s.store.GetBundleMembers(m.ID).All() {
+		for id := range s.store.Members().GetMembers(m.ID).All() {
 			if !isValid || keyring.IsBeyondCutOff(id, generation) {
 				members.AddRange(id, 1)
 			}
@@ -138,7 +138,7 @@ func (s *Service) addRevocationStatus(status *api.Status) {
 		return
 	}
 	s.updateBundling(context.Background())
-	if count := len(s.store.ListPendingPayloads(s.listRejectedPayloads(context.Background()))) + int(s.store.GetHeldIDs().Len()); count > 0 {
+	if count := len(s.store.ListPendingPayloads(s.listRejectedPayloads(context.Background()))) + int(s.store.Members().GetHeldIDs().Len()); count > 0 {
 		status.AddWarning("files_revoked", "no node accepts %s that an earlier key of this station has signed: run 'courier recover'",
 			display.FormatCount(count, "file"))
 	}
@@ -151,9 +151,9 @@ func (s *Service) ReissueRevoked(ctx context.Context, request api.ReissueRequest
 	selectedIDs := slices.Sorted(slices.Values(request.IDs))
 	var selected []store.File
 	var members custody.IDSetBuilder
-	defer func() { s.store.ApproveMembers(members.Build()) }()
+	defer func() { s.store.Members().ApproveMembers(members.Build()) }()
 	s.updateBundling(ctx)
-	held := s.store.GetHeldIDs()
+	held := s.store.Members().GetHeldIDs()
 	for _, file := range s.listRevokedFiles(ctx) {
 		if _, isSelected := slices.BinarySearch(selectedIDs, file.ID.String()); isSelected && held.Contains(file.ID) {
 			members.AddRange(file.ID, 1) // No signature has its ID, so it keeps that.
@@ -189,8 +189,8 @@ func (s *Service) reissueIfRevoked(ctx context.Context, result *store.Result) er
 	if !result.IsDuplicate || result.IsSettled() || s.hasFirstKey() {
 		return nil
 	}
-	if s.updateBundling(ctx); s.store.GetHeldIDs().Contains(result.ID) {
-		s.store.ApproveMembers(custody.NewIDSet(result.ID))
+	if s.updateBundling(ctx); s.store.Members().GetHeldIDs().Contains(result.ID) {
+		s.store.Members().ApproveMembers(custody.NewIDSet(result.ID))
 	}
 	if !slices.Contains(s.listRejectedPayloads(ctx), result.PayloadID) {
 		return nil

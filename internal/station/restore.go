@@ -20,7 +20,7 @@ type offerReporter struct {
 func (r offerReporter) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 	r.node.MarkOffered(id)
 	if id.IsBundle() {
-		r.node.MarkMembersOffered(r.GetBundleMembers(id))
+		r.node.MarkMembersOffered(r.Members().GetMembers(id))
 	} else if !id.IsFile() {
 		if version, _ := r.GetFile(id); version != nil { // The base delivers a replacement under the ID of its version.
 			r.node.MarkOffered(version.ID)

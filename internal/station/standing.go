@@ -95,13 +95,13 @@ type memberMatches struct {
 
 // matchMembers returns the pending members that match any of filters. It requires matchMutex.
 func (s *Service) matchMembers(ctx context.Context, digest []byte, filters []history.Filter) custody.IDSet {
-	cache, pending := &s.publisher.memberMatches, s.store.GetMemberIDs()
+	cache, pending := &s.publisher.memberMatches, s.store.Members().GetPendingIDs()
 	if !bytes.Equal(digest, cache.digest) || len(filters) != cache.filterCount {
 		*cache = memberMatches{digest: digest, filterCount: len(filters)}
 	}
 	cache.matched = cache.matched.Intersect(pending)
 	for _, filter := range filters {
-		matched, err := s.store.MatchMembers(ctx, pending.Subtract(cache.scanned), filter)
+		matched, err := s.store.Members().MatchMembers(ctx, pending.Subtract(cache.scanned), filter)
 		if cache.matched = cache.matched.Union(matched); err != nil { // The next call scans them again.
 			return cache.matched
 		}

@@ -13,7 +13,7 @@ type unacknowledgedFiles struct{ candidates, delivered custody.IDSet }
 // listUnacknowledgedEntries tells the base about the deliveries whose acks no longer travel, as those of a revoked
 // base do not. Only publishExceptions calls it.
 func (s *Service) listUnacknowledgedEntries() []catalogue.Entry {
-	candidates := s.store.CollectSettledIDs() // It is read first, because a file enters it after its ack has arrived.
+	candidates := s.store.History().CollectIDs() // It is read first, because a file enters it after its ack has arrived.
 	s.Node.WithState(func(state *node.State) {
 		for _, record := range state.Ledger.Facts() {
 			switch fact := record.Body.(type) {

@@ -32,7 +32,7 @@ func (s *Service) ListRecoverability(ctx context.Context, _ api.Empty, emit func
 	var files []api.File
 	var payloadIDs, retriedIDs, allCarrierIDs []manifest.FileID
 	// A file that has left its bundle can still arrive in it.
-	bundles, carrierIDs := s.store.ListBundles(), map[manifest.FileID][]manifest.FileID{}
+	bundles, carrierIDs := s.store.Members().ListBundles(), map[manifest.FileID][]manifest.FileID{}
 	hasUnreadableSpool := len(s.store.GetStatistics().UnreadableSpools) > 0 // It may contain any unknown file.
 	err := s.ListFiles(ctx, api.FileQuery{State: fleet.FileSourceLost}, func(file api.File) error {
 		payloadID, err := manifest.ParseFileID(cmp.Or(file.ReplacementID, file.ID))

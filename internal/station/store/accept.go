@@ -16,6 +16,7 @@ import (
 	"courier/internal/format/piece"
 	"courier/internal/station/store/effort"
 	"courier/internal/station/store/ingest"
+	"courier/internal/station/store/quota"
 	"courier/internal/station/store/tips"
 	"courier/internal/storage/vfs"
 )
@@ -181,7 +182,7 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 // raiseOptions gives a at least the priority and the loss tolerance of a.latest, and reports whether either is
 // higher. That needs a new ID, because a header is signed and relays store it.
 func (a *acceptance) raiseOptions() (isHigher bool) {
-	if slices.Index(prioritiesByRank, a.latest.Priority) < slices.Index(prioritiesByRank, a.Priority) {
+	if slices.Index(quota.PrioritiesByRank, a.latest.Priority) < slices.Index(quota.PrioritiesByRank, a.Priority) {
 		a.Priority = a.latest.Priority
 	}
 	a.LossTolerance = max(a.LossTolerance, a.latest.LossTolerance)

@@ -80,7 +80,7 @@ func (s *Station) openContent(id manifest.FileID) (_ *layeredContent, err error)
 	for layer := range s.iterateLayers(version) {
 		c.addLayer(&layerReader{content: c, id: layer.ID}, layer.secret.Delta.ListLiterals(layer.getContentBytes()))
 	}
-	legacyPath := s.findLegacyBasis(version)
+	legacyPath := s.legacyBases.FindPath(version.secret.Delta)
 	s.mutex.Unlock()
 
 	if legacyPath != "" {

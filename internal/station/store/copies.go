@@ -11,7 +11,6 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/station/spool"
-	"courier/internal/station/store/quota"
 	"courier/internal/station/store/retention"
 	"courier/internal/storage/history"
 )
@@ -45,9 +44,8 @@ type copyTable struct {
 	// recordedDeliveries caches the results of listRecordedDeliveries.
 	recordedDeliveries map[manifest.FileID][]manifest.FileID
 
-	// These need no Station.mutex. dropMutex keeps two callers from dropping copies for the same shortage.
-	freedSpace quota.FreedSpace
-	dropMutex  sync.Mutex
+	// dropMutex keeps two callers from dropping copies for the same shortage. It needs no Station.mutex.
+	dropMutex sync.Mutex
 }
 
 func newCopyTable() copyTable {
@@ -181,7 +179,7 @@ func (s *Station) dropCopies(missingBytes int64) (hasDropped bool) {
 		return false
 	}
 	s.mutex.Lock()
-	c, spareBytes := &s.copies, s.spareDiskBytes.Load()
+	c, spareBytes := &s.copies, s.disk.GetSpareBytes()
 	missingBytes = max(missingBytes, c.sizeBytes/minDropDivisor)
 	candidates := slices.DeleteFunc(slices.Clone(c.versions), s.isRequested)
 	slices.SortFunc(candidates, func(a, b *source) int { return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID)) })
@@ -251,7 +249,7 @@ func (s *Station) countRemovedBytes(spools map[*spoolFile]bool) (sizeBytes int64
 // noteFreedSpace records the freedBytes of removed spool files, as far as the disk has not gained them since it had earlierSpareBytes.
 func (s *Station) noteFreedSpace(earlierSpareBytes, freedBytes int64) {
 	if spareBytes, err := s.measureSpareDisk(); err == nil {
-		s.copies.freedSpace.AddBytes(earlierSpareBytes + freedBytes - max(spareBytes, earlierSpareBytes))
+		s.disk.AddUnreportedBytes(earlierSpareBytes + freedBytes - max(spareBytes, earlierSpareBytes))
 	}
 }
 

@@ -68,10 +68,10 @@ func (trial *faultTrial) checkPromises(s *Station) error {
 	if err := checkCarried(s, trial.contents, trial.payloads); err != nil { // includes unconfirmed files that survived
 		return err
 	}
-	for id := range s.GetMemberIDs().All() {
+	for id := range s.Members().GetPendingIDs().All() {
 		trial.node.acks.Store(id, true)
 	}
-	for _, bundle := range s.ListBundles() {
+	for _, bundle := range s.Members().ListBundles() {
 		trial.node.acks.Store(bundle.ID, true)
 	}
 	if err := s.RemoveSettled(func(manifest.FileID) bool { return true }); err != nil {

@@ -13,6 +13,7 @@ import (
 	"courier/internal/format/piece"
 	"courier/internal/station/store/blockdiff"
 	"courier/internal/station/store/ingest"
+	"courier/internal/station/store/quota"
 	"courier/internal/station/store/tips"
 	"courier/internal/storage/vfs"
 )
@@ -137,7 +138,7 @@ func (s *Station) claimTip(a *acceptance, id manifest.FileID) bool {
 	}
 	for length := 1; src.isUnsettled(); src, length = s.findPrevious(src), length+1 {
 		if length == maxLayerCount || src.getLoss() != nil || src.LossTolerance < a.LossTolerance ||
-			slices.Index(prioritiesByRank, src.Priority) > slices.Index(prioritiesByRank, a.Priority) {
+			slices.Index(quota.PrioritiesByRank, src.Priority) > slices.Index(quota.PrioritiesByRank, a.Priority) {
 			return false
 		}
 	}
@@ -291,7 +292,7 @@ func (s *Station) supersedeIncrements(newest manifest.FileID) (isSuperseded bool
 }
 
 func (s *Station) issueBasisID() manifest.FileID {
-	return manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: manifest.FirstBasisSequence + s.basisCount.Add(1)}
+	return manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: s.sequences.IssueBasis()}
 }
 
 // storeInquiry describes the input without copying it, because an archive may be larger than the store.

@@ -85,7 +85,7 @@ func (s *Station) chooseAdmissionDelay(a *acceptance) time.Duration {
 	case a.Priority == manifest.PriorityUrgent:
 		return 0
 	case requiredBytes <= s.countAvailableBytes(a.Priority, s.totals.pendingBytes) &&
-		spool.EstimateFileBytes(requiredBytes) <= s.spareDiskBytes.Load()+s.countReclaimableBytes():
+		spool.EstimateFileBytes(requiredBytes) <= s.disk.GetSpareBytes()+s.countReclaimableBytes():
 		if s.committingCount > 0 {
 			return commitDelay
 		}
@@ -118,7 +118,7 @@ func (s *Station) reserveWholeSize(a *acceptance) (isWhole bool, err error) {
 		return false, err
 	}
 	s.mutex.Lock()
-	otherBytes := s.reservedBytes + s.countClaimedBytes(a.Input)
+	otherBytes := s.reservedBytes + s.waiters.CountClaimedBytes(s.describeOffer(a.Input))
 	availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+otherBytes) - s.copies.sizeBytes
 	s.mutex.Unlock()
 	if a.reservedBytes = a.Info.Size(); a.lost != nil {
@@ -142,15 +142,15 @@ func (s *Station) reserveEstimate(a *acceptance) (err error) {
 
 func (s *Station) estimatePayloadBytes(a *acceptance) (sizeBytes int64, err error) {
 	s.mutex.Lock()
-	w := s.waiters.byPriority[a.Priority]
+	claimedBytes, hasClaim := s.waiters.FindClaim(s.describeOffer(a.Input))
 	s.mutex.Unlock()
 	switch sizeBytes = a.Info.Size(); {
 	case a.lost != nil:
 		return a.lost.SizeBytes, nil
 	case a.isReissue: // it may exceed the quota
 		return sizeBytes, nil
-	case w != nil && w.path == a.Path && w.modTime.Equal(a.Info.ModTime()): // an earlier attempt knows best
-		return min(sizeBytes, w.sizeBytes), nil
+	case hasClaim: // an earlier attempt knows best
+		return min(sizeBytes, claimedBytes), nil
 	}
 	sizeBytes, err = s.codec.EstimatePayloadBytes(a.File, sizeBytes)
 	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {

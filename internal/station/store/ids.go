@@ -17,11 +17,11 @@ func (s *Station) issueID(a *acceptance) manifest.FileID {
 	case a.prefixID != manifest.FileID{}:
 		return a.prefixID
 	case a.isImprovement:
-		id.Sequence = manifest.FirstImprovementSequence + s.improvementCount.Add(1) - 1
+		id.Sequence = s.sequences.IssueImprovement()
 	case !a.isReplacement() && (a.delta == nil || a.delta.IsSpliced()):
 		id.Sequence = s.sequences.ReserveNumbers(s.selectBlock(a), a.Path)
 	default:
-		id.Sequence = manifest.FirstPartSequence + s.partCount.Add(1) - 1
+		id.Sequence = s.sequences.IssuePart()
 	}
 	return id
 }

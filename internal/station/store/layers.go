@@ -210,3 +210,15 @@ func (a layerSummary) add(b layerSummary) layerSummary {
 	}
 	return a
 }
+
+// listReferencedBases returns the basis of each unsettled version that has one.
+func (s *Station) listReferencedBases() (ids []manifest.FileID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, src := range s.deltas.sources {
+		if src.isListed() && src.secret.Delta.HasReference() {
+			ids = append(ids, src.secret.Delta.Basis)
+		}
+	}
+	return ids
+}

@@ -61,7 +61,7 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 	_, err := s.measureSpareDisk()
 	s.producer.Maintain()
 	err = errors.Join(err, s.removeObsoleteSpools(), s.releaseMembers(), s.history.Maintain(), s.syncRecords(), s.backlog.Maintain(s.syncRecords))
-	err = errors.Join(err, s.archival.Save(), s.removeLegacyBasisFiles())
+	err = errors.Join(err, s.archival.Save(), s.legacyBases.RemoveUnused(s.listReferencedBases))
 	if !isIdle || s.improvements.IsRunning() {
 		s.idleCallCount.Store(0)
 	} else if s.idleCallCount.Add(1) >= minIdleCalls {

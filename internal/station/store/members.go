@@ -14,7 +14,6 @@ import (
 	"courier/internal/station/store/backlog"
 	"courier/internal/station/store/directory"
 	"courier/internal/storage/concurrency"
-	"courier/internal/storage/history"
 )
 
 // This file connects the store, which has a source in memory for each file that travels alone, to its [backlog.Backlog].
@@ -45,7 +44,7 @@ type Bundling struct {
 	// whole, so one would have them share the budget with files that are too large or not eligible.
 	HasUrgentLink bool
 	// Rejected has, by bundle, the members that are beyond the cut-off of the revoked key that has signed it. The present
-	// key signs them only after [Station.ApproveMembers]. The zero ID has the members that a revoked key has only accepted.
+	// key signs them only after [MemberView.ApproveMembers]. The zero ID has the members that a revoked key has only accepted.
 	Rejected map[manifest.FileID]custody.IDSet
 	// MayLackRevocation reports that Rejected may be incomplete, so that no bundle may close.
 	MayLackRevocation bool
@@ -83,10 +82,7 @@ func (s *Station) SetBundling(conditions Bundling) {
 	s.backlog.SetRejected(conditions.Rejected)
 }
 
-// GetHeldIDs is [backlog.Backlog.GetHeldIDs].
-func (s *Station) GetHeldIDs() custody.IDSet { return s.backlog.GetHeldIDs() }
-
-// ListHeldMembers returns the files of [Station.GetHeldIDs].
+// ListHeldMembers returns the files of [MemberView.GetHeldIDs].
 func (s *Station) ListHeldMembers() (files []File, _ error) {
 	members, err := s.backlog.ListMembers(s.backlog.GetHeldIDs())
 	for _, file := range describeMembers(members) {
@@ -94,9 +90,6 @@ func (s *Station) ListHeldMembers() (files []File, _ error) {
 	}
 	return files, err
 }
-
-// ApproveMembers is [backlog.Backlog.ApproveMembers].
-func (s *Station) ApproveMembers(ids custody.IDSet) { s.backlog.ApproveMembers(ids) }
 
 // WatchMembers returns a signal for each commit of members.
 func (s *Station) WatchMembers() concurrency.Signal { return s.members.added }
@@ -368,39 +361,9 @@ func (s *Station) HasWaitingMembers(ignored ...manifest.Priority) bool {
 	return conditions != nil && (!conditions.IsBaseIncapable || s.countSourceRoom() > 0) && s.backlog.HasClosable(conditions.Policy, ignored...)
 }
 
-// GetWaitingIDs is [backlog.Backlog.GetWaitingIDs].
-func (s *Station) GetWaitingIDs() custody.IDSet { return s.backlog.GetWaitingIDs() }
-
-// GetMemberIDs returns the pending members.
-func (s *Station) GetMemberIDs() custody.IDSet { return s.backlog.GetPendingIDs() }
-
 // ListQuietIDs returns the pending members, whose copies are not known to be lost, and the settled files.
 func (s *Station) ListQuietIDs() (members, settled custody.IDSet) {
 	return s.backlog.GetPendingIDs(), s.history.CollectIDs()
-}
-
-// GetBundleMembers returns the files that travel in the bundle id, or none.
-func (s *Station) GetBundleMembers(id manifest.FileID) custody.IDSet { return s.backlog.GetMembers(id) }
-
-// ListMemberGroups is [backlog.Backlog.ListGroups].
-func (s *Station) ListMemberGroups() []backlog.Group { return s.backlog.ListGroups() }
-
-// VisitMemberSpans is [backlog.Backlog.VisitSpans].
-func (s *Station) VisitMemberSpans(ctx context.Context, ids custody.IDSet, visit func(backlog.Span)) error {
-	return s.backlog.VisitSpans(ctx, ids, visit)
-}
-
-// ListBundles is [backlog.Backlog.ListBundles].
-func (s *Station) ListBundles() []backlog.Bundle { return s.backlog.ListBundles() }
-
-// MatchMembers returns the members among ids that match filter.
-func (s *Station) MatchMembers(ctx context.Context, ids custody.IDSet, filter history.Filter) (custody.IDSet, error) {
-	var matched custody.IDSetBuilder
-	_, err := s.backlog.Scan(ctx, ids, filter, func(member *directory.Entry) error {
-		matched.AddRange(member.ID, 1)
-		return nil
-	})
-	return matched.Build(), err
 }
 
 // ExpediteMembers lets the members among ids travel alone if they are few or a link may carry them, and returns the bundles that carry the others.

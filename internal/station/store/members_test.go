@@ -50,7 +50,7 @@ func checkCarried(s *Station, contents map[string][]byte, payloads map[manifest.
 			return errors.Join(errors.New("the bundles do not close"), err)
 		}
 		isComplete, carried = true, custody.IDSetBuilder{}
-		for _, closed := range s.ListBundles() {
+		for _, closed := range s.Members().ListBundles() {
 			if !closed.IsOffered {
 				continue
 			}
@@ -62,7 +62,7 @@ func checkCarried(s *Station, contents map[string][]byte, payloads map[manifest.
 			carried.AddSet(closed.Members)
 		}
 	}
-	if missing := s.GetMemberIDs().Subtract(carried.Build()); !missing.IsEmpty() {
+	if missing := s.Members().GetPendingIDs().Subtract(carried.Build()); !missing.IsEmpty() {
 		return fmt.Errorf("no bundle has the members %v", slices.Collect(missing.All()))
 	}
 	for _, file := range s.ListSingles(history.Filter{}) {
@@ -140,7 +140,7 @@ func (f *memberFixture) acceptMembers(prefix string, count, sizeBytes int) []Res
 func (f *memberFixture) closeBundles() []backlog.Bundle {
 	f.t.Helper()
 	requireNoError(f.t, checkCarried(f.Station, f.contents, f.payloads))
-	return slices.DeleteFunc(f.ListBundles(), func(closed backlog.Bundle) bool {
+	return slices.DeleteFunc(f.Members().ListBundles(), func(closed backlog.Bundle) bool {
 		if closed.IsOffered != f.node.hasSource(closed.ID) {
 			f.t.Fatalf("the observer has bundle %s: %t, expected %t", closed.ID, !closed.IsOffered, closed.IsOffered)
 		}
@@ -210,7 +210,7 @@ func TestMembersTravelInBundlesAndLeaveWithTheirAcks(t *testing.T) {
 		t.Fatalf("the store has %d sources, expected members to have none", f.sources.Len())
 	}
 	requireNoError(t, f.CloseBundles(t.Context(), bundling.Contact{}))
-	if bundles := f.ListBundles(); len(bundles) != 1 || !f.HasWaitingMembers() {
+	if bundles := f.Members().ListBundles(); len(bundles) != 1 || !f.HasWaitingMembers() {
 		t.Fatalf("without a contact the bundles are %+v, expected only a full one", bundles)
 	}
 	bundles := f.closeBundles()
@@ -256,7 +256,7 @@ func TestOnlyPlainSmallFilesOfALongBacklogAreMembers(t *testing.T) {
 			result := f.acceptRequest(request)
 			f.runIdleMaintenance(1)
 			_, statErr := f.memory.Stat(f.getPath(tableFileName))
-			if isMember := f.GetMemberIDs().Contains(result.ID); isMember != test.isMember || isMember == f.node.hasSource(result.ID) || isMember != (statErr == nil) {
+			if isMember := f.Members().GetPendingIDs().Contains(result.ID); isMember != test.isMember || isMember == f.node.hasSource(result.ID) || isMember != (statErr == nil) {
 				t.Errorf("is_member=%t has_source=%t stat_error=%v, expected is_member=%t", isMember, f.node.hasSource(result.ID), statErr, test.isMember)
 			}
 		})
@@ -528,8 +528,8 @@ func TestMembersTravelAloneIfNoBundleCanCarryThem(t *testing.T) {
 			}
 			f.hook = nil
 			f.requireConsistentTotals()
-			if ids := f.ListExpirableBundles(newBundleNews(true, false)); len(ids) != len(f.ListBundles()) {
-				t.Errorf("ListExpirableBundles = %v, expected all of %+v", ids, f.ListBundles())
+			if ids := f.ListExpirableBundles(newBundleNews(true, false)); len(ids) != len(f.Members().ListBundles()) {
+				t.Errorf("ListExpirableBundles = %v, expected all of %+v", ids, f.Members().ListBundles())
 			}
 		})
 	}
@@ -573,14 +573,14 @@ func TestOversizeBundleGivesWayToSmallerOnes(t *testing.T) {
 func TestMembersOfARejectedBundleAwaitApproval(t *testing.T) {
 	f := newMemberFixture(t)
 	results := f.acceptMembers("a", 3, 100)
-	f.conditions.Rejected = map[manifest.FileID]custody.IDSet{f.closeBundles()[0].ID: f.GetMemberIDs()}
+	f.conditions.Rejected = map[manifest.FileID]custody.IDSet{f.closeBundles()[0].ID: f.Members().GetPendingIDs()}
 	f.SetBundling(f.conditions)
-	f.ApproveMembers(custody.NewIDSet(results[0].ID))
+	f.Members().ApproveMembers(custody.NewIDSet(results[0].ID))
 	for range 2 {
 		requireNoError(t, f.CloseBundles(t.Context(), startingContact))
-		bundles := f.ListBundles()
-		if len(bundles) != 2 || !bundles[1].Members.Equal(custody.NewIDSet(results[0].ID)) || !f.GetHeldIDs().Equal(custody.NewIDRange(results[1].ID, 2)) {
-			t.Fatalf("bundles = %+v and held = %v, expected only the approved file in a new bundle", bundles, f.GetHeldIDs())
+		bundles := f.Members().ListBundles()
+		if len(bundles) != 2 || !bundles[1].Members.Equal(custody.NewIDSet(results[0].ID)) || !f.Members().GetHeldIDs().Equal(custody.NewIDRange(results[1].ID, 2)) {
+			t.Fatalf("bundles = %+v and held = %v, expected only the approved file in a new bundle", bundles, f.Members().GetHeldIDs())
 		}
 		if ids := f.ListExpirableBundles(newBundleNews(false, false)); len(ids) > 0 || f.HasWaitingMembers() {
 			t.Fatalf("ListExpirableBundles = %v, has_waiting=%t, expected neither", ids, f.HasWaitingMembers())
@@ -620,7 +620,7 @@ func TestSpansCoverEachMemberWithItsHours(t *testing.T) {
 	}
 	_, errs := acceptTogether(f.Station, []string{"early", "late"})
 	var spans []string
-	errs = append(errs, f.VisitMemberSpans(t.Context(), f.GetMemberIDs(), func(span backlog.Span) {
+	errs = append(errs, f.Members().VisitSpans(t.Context(), f.Members().GetPendingIDs(), func(span backlog.Span) {
 		spans = append(spans, fmt.Sprintf("%d+%d@%s", span.First.Sequence, span.Count, span.ModifiedAt.UTC().Sub(testTime)))
 	}))
 	if actual, expected := strings.Join(spans, " "), "0+3@0s 3+1@-2h0m0s 4+1@-1h0m0s"; actual != expected || errors.Join(errs...) != nil {
@@ -659,7 +659,7 @@ func TestRandomHistoriesKeepEveryMember(t *testing.T) {
 				return ids
 			}
 			for step := range 40 {
-				switch bundles := f.ListBundles(); random.IntN(10) {
+				switch bundles := f.Members().ListBundles(); random.IntN(10) {
 				case 0, 1:
 					pending = append(pending, f.acceptMembers(fmt.Sprint(step), 1+random.IntN(7), random.IntN(3000))...)
 				case 2:
@@ -720,7 +720,7 @@ func TestBundlesStopClosingAtTheirLimitsAndNeverInALoop(t *testing.T) {
 	for range 3 {
 		requireNoError(t, f.CloseBundles(t.Context(), startingContact))
 	}
-	bundles := f.ListBundles()
+	bundles := f.Members().ListBundles()
 	if len(bundles) != 3 || bundles[2].SizeBytes > f.conditions.MaxBundleBytes || f.HasWaitingMembers() {
 		t.Fatalf("bundles = %+v, has_waiting=%t, expected the large file and two small bundles", bundles, f.HasWaitingMembers())
 	}

@@ -63,8 +63,8 @@ func TestMergeSparesTheFilesBesideADamagedOne(t *testing.T) {
 	results := f.acceptTrickle("a", trickleFileCount)
 	paths, _ := f.listPayloadFiles(spoolSuffix)
 	requireNoError(t, f.memory.Remove(paths[5]))
-	if f.backlog.MergeBatches(1, trickleFileCount) || f.GetMemberIDs().Contains(results[5].ID) || f.GetMemberIDs().Len() != trickleFileCount-1 {
-		t.Errorf("the members are %v, expected no merge, and only %s to leave them", slices.Collect(f.GetMemberIDs().All()), results[5].ID)
+	if f.backlog.MergeBatches(1, trickleFileCount) || f.Members().GetPendingIDs().Contains(results[5].ID) || f.Members().GetPendingIDs().Len() != trickleFileCount-1 {
+		t.Errorf("the members are %v, expected no merge, and only %s to leave them", slices.Collect(f.Members().GetPendingIDs().All()), results[5].ID)
 	}
 }
 
@@ -109,7 +109,7 @@ func TestMembersOfARolledBackBaseTravelAloneInTurns(t *testing.T) {
 		for range 2 {
 			requireNoError(t, f.CloseBundles(t.Context(), startingContact))
 		}
-		if count := f.GetMemberIDs().Len(); count != expectedCount || f.HasWaitingMembers() {
+		if count := f.Members().GetPendingIDs().Len(); count != expectedCount || f.HasWaitingMembers() {
 			t.Fatalf("%d members remain, expected %d for which no contact waits", count, expectedCount)
 		}
 	}
@@ -142,11 +142,11 @@ func TestFilesBeyondTheSourceLimitQueueForABaseThatNeverTookBundles(t *testing.T
 	f.conditions.IsBaseIncapable, f.conditions.MaxSourceCount = true, 2
 	f.SetBundling(f.conditions)
 	results := append(f.acceptMembers("a", 2, 100), f.acceptMembers("b", 1, 100)...)
-	if members := f.GetMemberIDs(); members.Len() != 1 || !members.Contains(results[2].ID) {
+	if members := f.Members().GetPendingIDs(); members.Len() != 1 || !members.Contains(results[2].ID) {
 		t.Fatalf("members = %v, expected only %s", members, results[2].ID)
 	}
 	f.acknowledgeFiles(results[0])
-	if requireNoError(t, f.CloseBundles(t.Context(), startingContact)); !f.GetMemberIDs().IsEmpty() || len(f.ListBundles()) > 0 {
-		t.Errorf("members = %v and bundles = %v, expected the file to travel alone", f.GetMemberIDs(), f.ListBundles())
+	if requireNoError(t, f.CloseBundles(t.Context(), startingContact)); !f.Members().GetPendingIDs().IsEmpty() || len(f.Members().ListBundles()) > 0 {
+		t.Errorf("members = %v and bundles = %v, expected the file to travel alone", f.Members().GetPendingIDs(), f.Members().ListBundles())
 	}
 }

@@ -15,9 +15,6 @@ import (
 const (
 	// nonBulkShareDivisor keeps the last quarter of the quota from bulk files.
 	nonBulkShareDivisor = 4
-	// The default of Options.ReserveBytes is 5% of the file system, up to 1 GB.
-	defaultReserveDivisor  = 20
-	maxDefaultReserveBytes = 1e9
 	// replacementSlackBytes covers the directories and index records that no reservation counts.
 	replacementSlackBytes = 256 << 10
 	// resendLogBytes covers the records of one resend's ack.
@@ -29,7 +26,7 @@ const (
 func (s *Station) GetUsage() piece.Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	quotaBytes := min(s.options.QuotaBytes-s.countRetainedBytes(), s.totals.pendingBytes+max(s.spareDiskBytes.Load()+s.countReclaimableBytes()-s.deltas.replacementBytes, 0))
+	quotaBytes := min(s.options.QuotaBytes-s.countRetainedBytes(), s.totals.pendingBytes+max(s.disk.GetSpareBytes()+s.countReclaimableBytes()-s.deltas.replacementBytes, 0))
 	return piece.Usage{UsedBytes: s.totals.pendingBytes, QuotaBytes: quotaBytes}
 }
 
@@ -45,35 +42,23 @@ func (s *Station) countAvailableBytes(priority manifest.Priority, usedBytes int6
 	return limitBytes - usedBytes - s.countRetainedBytes()
 }
 
-// measureSpareDisk returns the free space of the file system above the reserve, which is negative
-// if other programs have used the reserve.
+// measureSpareDisk is [quota.Disk.Update].
 func (s *Station) measureSpareDisk() (int64, error) {
 	space, err := s.options.FS.GetSpace(s.options.Directory)
 	if err != nil {
 		return 0, err
 	}
-	reserveBytes := s.options.ReserveBytes
-	if reserveBytes == 0 {
-		reserveBytes = min(space.TotalBytes/defaultReserveDivisor, maxDefaultReserveBytes)
-	}
-	s.diskReserveBytes.Store(reserveBytes)
-	spareBytes := s.copies.freedSpace.AdjustFreeBytes(space.FreeBytes) - reserveBytes
-	s.spareDiskBytes.Store(spareBytes)
-	return spareBytes, nil
+	return s.disk.Update(space, s.options.ReserveBytes), nil
 }
 
-// estimateSpareDisk is [Station.measureSpareDisk], except that a burst of short inputs shares a result while the disk is far
-// from full. It requires s.admissionMutex.
+// estimateSpareDisk is [Station.measureSpareDisk], except that concurrent short inputs share a result.
 func (s *Station) estimateSpareDisk(a *acceptance) (int64, error) {
-	const maxReuseCount, minSpareBytes = 64, 1 << 30
-	spareBytes := s.spareDiskBytes.Load()
 	s.mutex.Lock()
 	isInBurst := s.committingCount > 0
 	s.mutex.Unlock()
-	if s.spareReuseCount++; isInBurst && s.spareReuseCount <= maxReuseCount && spareBytes >= minSpareBytes && a.Info.Size() <= ingest.MaxShortInputBytes {
-		return spareBytes, nil
+	if isInBurst && a.Info.Size() <= ingest.MaxShortInputBytes && s.disk.ReuseMeasurement() {
+		return s.disk.GetSpareBytes(), nil
 	}
-	s.spareReuseCount = 0
 	return s.measureSpareDisk()
 }
 
@@ -83,7 +68,7 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 	sparedBytes := s.countSparedBytes(a)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	claimedBytes := s.countClaimedBytes(a.Input)
+	claimedBytes := s.waiters.CountClaimedBytes(s.describeOffer(a.Input))
 	otherBytes := s.reservedBytes + claimedBytes
 	var ownBytes int64
 	if a.releaseSpace != nil { // The call extends a reservation.
@@ -92,7 +77,7 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 	otherDiskBytes, isCounted := otherBytes, a.lost != nil
 	if a.replaced != nil && !a.replaced.isInquiry() {
 		// Other programs may have taken the space that was kept for it, so it may borrow from their reserve.
-		otherDiskBytes, isCounted = s.reservedBytes-s.diskReserveBytes.Load(), s.mayExceedQuotaBeside(s.reservedBytes-ownBytes)
+		otherDiskBytes, isCounted = s.reservedBytes-s.disk.GetReserveBytes(), s.mayExceedQuotaBeside(s.reservedBytes-ownBytes)
 	} else if a.isKeptCopy {
 		otherDiskBytes = s.reservedBytes - s.getBorrowableBytes()
 	} else if keptBytes := max(s.deltas.replacementBytes, a.replacementBytes); keptBytes > 0 {
@@ -137,7 +122,7 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 // getBorrowableBytes returns the part of the disk's reserve that resends may take. The logs need the rest to record the
 // acks that free the pending ones. The caller holds s.mutex.
 func (s *Station) getBorrowableBytes() int64 {
-	reserveBytes := s.diskReserveBytes.Load()
+	reserveBytes := s.disk.GetReserveBytes()
 	if s.totals.resendCount == 0 {
 		return reserveBytes
 	}
@@ -156,8 +141,8 @@ func (s *Station) mayExceedQuotaBeside(reservedBytes int64) bool {
 // mayFit estimates whether sizeBytes of the input find room, so that a full station does not read a file at every scan.
 func (s *Station) mayFit(a *acceptance, sizeBytes int64) bool {
 	s.mutex.Lock()
-	availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+s.reservedBytes+s.countClaimedBytes(a.Input))
-	availableBytes = min(availableBytes, s.spareDiskBytes.Load()+s.countReclaimableBytes()-s.deltas.replacementBytes)
+	availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+s.reservedBytes+s.waiters.CountClaimedBytes(s.describeOffer(a.Input)))
+	availableBytes = min(availableBytes, s.disk.GetSpareBytes()+s.countReclaimableBytes()-s.deltas.replacementBytes)
 	s.mutex.Unlock()
 	if sizeBytes < availableBytes {
 		return true
@@ -174,13 +159,13 @@ func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64, mayDropCopies, nee
 		return err
 	}
 	// Writes can hide the report of freed space, which then counts twice. So only one file at a time relies on it.
-	if unreportedBytes := s.copies.freedSpace.GetUnreportedBytes(); unreportedBytes > 0 && spareBytes < unreportedBytes {
+	if unreportedBytes := s.disk.GetUnreportedBytes(); unreportedBytes > 0 && spareBytes < unreportedBytes {
 		spareBytes, mayDropCopies = spareBytes-unreportedBytes, false
 	}
 	requiredBytes := spool.EstimateFileBytes(otherBytes + sizeBytes)
 	if mayDropCopies && s.hasCopies() && requiredBytes <= spareBytes+s.producer.GetCacheBytes()+s.estimateDroppableBytes() {
 		s.enforceCopyLimits(requiredBytes, needsQuota)
-		spareBytes = s.spareDiskBytes.Load()
+		spareBytes = s.disk.GetSpareBytes()
 	}
 	missingBytes := requiredBytes - spareBytes
 	if missingBytes > s.producer.GetCacheBytes() {
@@ -197,5 +182,5 @@ func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64, mayDropCopies, nee
 func (s *Station) measureCacheRoom() int64 {
 	quotaBytes, cacheBytes := s.options.QuotaBytes, s.producer.GetCacheBytes()
 	limitBytes := max((quotaBytes-s.GetUsage().UsedBytes-s.getCopyBytes())/2, manifest.ComputeUrgentReserve(quotaBytes))
-	return min(limitBytes, (s.spareDiskBytes.Load()+cacheBytes)/2) - cacheBytes
+	return min(limitBytes, (s.disk.GetSpareBytes()+cacheBytes)/2) - cacheBytes
 }

@@ -108,7 +108,7 @@ func (s *Station) mayDeferCompression(a *acceptance) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	usedBytes := s.totals.pendingBytes + s.totals.retainedBytes + s.reservedBytes
-	return usedBytes <= s.options.QuotaBytes/2 && spool.EstimateFileBytes(usedBytes+s.reservedBytes) <= s.spareDiskBytes.Load()
+	return usedBytes <= s.options.QuotaBytes/2 && spool.EstimateFileBytes(usedBytes+s.reservedBytes) <= s.disk.GetSpareBytes()
 }
 
 func (s *Station) describeLinks(conditions RecodingConditions) effort.Links {

@@ -282,7 +282,7 @@ func (s *Station) resendInPlace(ctx context.Context, request Request, plan *rese
 	if s.sources.Get(kept.ID) != kept {
 		return nil, ErrPending // It was moved or dropped meanwhile.
 	}
-	if s.totals.resendCount > 0 && s.spareDiskBytes.Load() < -s.getBorrowableBytes() {
+	if s.totals.resendCount > 0 && s.disk.GetSpareBytes() < -s.getBorrowableBytes() {
 		return nil, fmt.Errorf("disk %w", piece.ErrQuotaExceeded)
 	}
 	extended := *kept.spool

@@ -10,6 +10,7 @@ import (
 
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/quota"
 )
 
 const (
@@ -167,7 +168,7 @@ func (s *Station) findNextVersion(src *source) *source {
 // may not fit it selects one, so that waiting for space reads little.
 func (s *Station) selectReplaceable(versions []*source) (selected []*source) {
 	slices.SortFunc(versions, func(a, b *source) int {
-		return cmp.Or(slices.Index(prioritiesByRank, a.Priority)-slices.Index(prioritiesByRank, b.Priority),
+		return cmp.Or(slices.Index(quota.PrioritiesByRank, a.Priority)-slices.Index(quota.PrioritiesByRank, b.Priority),
 			cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID))
 	})
 	now, availableBytes, hasOversize := s.options.Now(), s.GetStatistics().AvailableBytes, false

@@ -8,9 +8,6 @@ import (
 	"courier/internal/storage/history"
 )
 
-// ListDayTotals sums the settled files by day.
-func (s *Station) ListDayTotals() []history.DayTotal { return s.history.ListDayTotals() }
-
 // ListSettled visits every settled file. It holds no lock during visit, and stops at visit's first error.
 func (s *Station) ListSettled(ctx context.Context, visit func(*File) error) error {
 	return s.history.Scan(ctx, history.Filter{SkipsVersionLookup: true}, func(entry *history.Entry) error { return visit(s.describeSettled(entry)) })
@@ -29,9 +26,6 @@ func (s *Station) ListExpiredExcept(known custody.IDSet) (ids []manifest.FileID,
 	})
 	return ids, err
 }
-
-// CollectSettledIDs returns the IDs in the history.
-func (s *Station) CollectSettledIDs() custody.IDSet { return s.history.CollectIDs() }
 
 // SelectDelivered returns the files among ids that the history has as delivered.
 func (s *Station) SelectDelivered(ids custody.IDSet) (custody.IDSet, error) {

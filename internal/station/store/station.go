@@ -33,6 +33,7 @@ import (
 	"courier/internal/station/store/effort"
 	"courier/internal/station/store/groupcommit"
 	"courier/internal/station/store/ingest"
+	"courier/internal/station/store/legacybasis"
 	"courier/internal/station/store/production"
 	"courier/internal/station/store/quota"
 	"courier/internal/station/store/retention"
@@ -110,6 +111,7 @@ type Station struct {
 	history        *history.History
 	backlog        *backlog.Backlog
 	members        memberTable
+	legacyBases    *legacybasis.Files
 
 	// Acceptance.
 	inputs *ingest.Opener
@@ -123,19 +125,14 @@ type Station struct {
 	// currentKeyRuns has the epoch of each earlier run that is known to have had the key of this one.
 	currentKeyRuns   sync.Map
 	sequences        sequence.Allocator
-	partCount        atomic.Uint32 // IDs issued in this epoch
-	improvementCount atomic.Uint32
-	basisCount       atomic.Uint32
 	tips             *tips.Cache
 	contactStartedAt atomic.Pointer[time.Time] // of the last contact, or the zero time
-	spareDiskBytes   atomic.Int64              // the last result of measureSpareDisk
-	diskReserveBytes atomic.Int64              // the reserve that measureSpareDisk has applied
+	disk             quota.Disk
 	memory           memoryAccounts
 	streams          *semaphore.Weighted
 	urgentStreams    *semaphore.Weighted
 	batchSlots       concurrency.Semaphore
 	admissionMutex   sync.Mutex // makes the choice of a reservation and the reservation one step; taken before mutex
-	spareReuseCount  int        // of spareDiskBytes; guarded by admissionMutex
 
 	producer *production.Producer
 
@@ -171,11 +168,11 @@ type Station struct {
 	committingCount int
 	// unpublishedExpiries has the files that the history has as expired and the ledger did not.
 	unpublishedExpiries []manifest.FileID
-	waiters             waiterTable
+	waiters             quota.Waiters
+	stalled             stalledFiles
 	deltas              deltaTable
 	copies              copyTable
 	exports             exportTable
-	legacyBasisPaths    map[manifest.FileID]string
 }
 
 var _ piece.Source = (*Station)(nil)
@@ -256,7 +253,8 @@ func (s *Station) loadStore() error {
 	if _, err := s.measureSpareDisk(); err != nil {
 		return err
 	}
-	if err := errors.Join(s.loadLegacyBasisPaths(), s.openHistory()); err != nil {
+	s.legacyBases, err = legacybasis.Open(s.options.FS, s.options.Directory)
+	if err := errors.Join(err, s.openHistory()); err != nil {
 		return err
 	}
 	if err := s.openBacklog(); err != nil {

@@ -48,7 +48,7 @@ func (s *Station) GetStatistics() Statistics {
 		usage.QuotaBytes = min(usage.QuotaBytes, s.options.QuotaBytes-s.options.QuotaBytes/nonBulkShareDivisor-s.countRetainedBytes())
 	}
 	statistics.BytesUntilRefusal = usage.FreeBytes()
-	statistics.FreeDiskBytes = max(s.spareDiskBytes.Load()+s.countReclaimableBytes()-s.deltas.replacementBytes, 0)
+	statistics.FreeDiskBytes = max(s.disk.GetSpareBytes()+s.countReclaimableBytes()-s.deltas.replacementBytes, 0)
 	statistics.RetainedBytes = s.countRetainedBytes()
 	if s.archival.IsRequired() {
 		statistics.DroppedCopyCount = len(s.copies.dropped) + int(s.members.dropped.Len())

@@ -8,6 +8,7 @@ import (
 
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/quota"
 )
 
 // offerWatched offers a file as a watcher does, and checks whether it is refused.
@@ -45,7 +46,7 @@ func TestNoSpaceIsKeptInVain(t *testing.T) {
 	f.offerWatched("small 1", 10, false)
 
 	f.offerWatched("deleted", 600, true)
-	now = now.Add(waiterTimeout + time.Second)
+	now = now.Add(quota.WaiterTimeout + time.Second)
 	f.offerWatched("small 2", 10, false)
 
 	now = now.Add(stalledAge)

@@ -136,6 +136,16 @@ func (b *Backlog) Scan(ctx context.Context, ids custody.IDSet, filter history.Fi
 	return ids.Subtract(tested.Build()).Subtract(skipped.Build().Intersect(b.GetPendingIDs())), nil
 }
 
+// MatchMembers returns the members among ids that match filter.
+func (b *Backlog) MatchMembers(ctx context.Context, ids custody.IDSet, filter history.Filter) (custody.IDSet, error) {
+	var matched custody.IDSetBuilder
+	_, err := b.Scan(ctx, ids, filter, func(member *directory.Entry) error {
+		matched.AddRange(member.ID, 1)
+		return nil
+	})
+	return matched.Build(), err
+}
+
 // A Group is pending members that have one bundle, or that wait in one class.
 type Group struct {
 	// Header is that of the bundle. For waiting members it has the ID of the first, and their mean size.

@@ -7,6 +7,7 @@ package sequence
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -30,7 +31,20 @@ type Allocator struct {
 	byClass map[bundling.Class]uint32
 	// names is a Bloom filter of the paths outside block 0, and of their ancestors with a final slash.
 	names []uint64
+
+	partCount, improvementCount, basisCount atomic.Uint32
 }
+
+// IssuePart returns the number of an increment or a replacement.
+func (a *Allocator) IssuePart() uint32 { return manifest.FirstPartSequence + a.partCount.Add(1) - 1 }
+
+// IssueImprovement returns the number of a payload that was compressed after its acceptance.
+func (a *Allocator) IssueImprovement() uint32 {
+	return manifest.FirstImprovementSequence + a.improvementCount.Add(1) - 1
+}
+
+// IssueBasis returns the number of a chain of deltas.
+func (a *Allocator) IssueBasis() uint32 { return manifest.FirstBasisSequence + a.basisCount.Add(1) }
 
 type block struct {
 	issuedCount uint32
