@@ -1,6 +1,7 @@
 package station_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
