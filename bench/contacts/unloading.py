@@ -5,7 +5,6 @@
 
 import argparse
 import os
-import random
 import shutil
 import signal
 import statistics
@@ -14,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import Fleet, Node, PhaseMeter, limit_link_rate, limit_port_rates, remove_node, run_contact, wait_until
+from harness import Fleet, Node, PhaseMeter, limit_link_rate, limit_port_rates, remove_node, run_command, run_contact, wait_until
 
 DIAL_DURATION_S = 2
 # A contact that times out is not dialed again, so its files never arrive.
@@ -26,15 +25,11 @@ def send_signal(nodes: list[Node], signal_number: int) -> None:
         os.kill(node.get_process_id(), signal_number)
 
 
-def generate_content(station_name: str, file_index: int, file_bytes: int) -> bytes:
-    return random.Random(f"{station_name}/{file_index}").randbytes(file_bytes)
-
-
 def load_relay(relay: Node, station: Node, file_count: int, file_bytes: int, cores: list[int]) -> None:
     input_directory = station.directory.with_suffix(".input")
     input_directory.mkdir()
-    for index in range(file_count):
-        (input_directory / str(index)).write_bytes(generate_content(station.name, index, file_bytes))
+    generation = f"head -c {file_count * file_bytes} /dev/urandom | split -d -a 7 -b {file_bytes} && ls | xargs sha256sum"
+    station.directory.with_suffix(".sha256").write_text(run_command("bash", "-o", "pipefail", "-c", generation, cwd=input_directory))
     station.start(cores).run_cli("send", input_directory)
     run_contact(relay.start(cores), station)
     remove_node(station)
@@ -45,6 +40,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--relay-count", type=int, default=240)
     parser.add_argument("--file-count", type=int, default=3, help="files per relay")
     parser.add_argument("--file-bytes", type=int, default=3_700_000)
+    parser.add_argument("--base-directory", type=Path, help="keep the base below this directory instead of TMPDIR, and leave it there")
     parser.add_argument("--uneven", action="store_true", help="every tenth relay has five times the files")
     parser.add_argument("--link-mbit", type=int, default=0, help="rate of each relay's own link, in place of --rate-mbit")
     parser.add_argument("--stalled-count", type=int, default=0, help="relays that freeze as soon as they send; they are not measured")
@@ -61,6 +57,8 @@ def run_benchmark(args: argparse.Namespace) -> None:
 
 def measure_unloading(args: argparse.Namespace, fleet: Fleet, pool: ThreadPoolExecutor) -> None:
     cores = sorted(os.sched_getaffinity(0))
+    if args.base_directory:
+        (fleet.directory / "base").symlink_to(tempfile.mkdtemp(dir=args.base_directory.resolve()))
     base, relay_cores = fleet.add_node("base", "base").start(cores[: args.cores]), cores[args.cores :] or cores
     relays = [fleet.add_node(f"relay{index}", "relay") for index in range(args.relay_count)]
     stations = [fleet.add_node(f"station{index}", "station") for index in range(args.relay_count)]
@@ -71,8 +69,16 @@ def measure_unloading(args: argparse.Namespace, fleet: Fleet, pool: ThreadPoolEx
     else:
         limit_link_rate(args.rate_mbit)
 
-    def list_delivered(station: Node) -> list[Path]:
-        return list(base.directory.glob(f"delivered/{station.name}/*/*"))
+    def locate_delivered(station: Node) -> Path:
+        return base.directory / "delivered" / station.name / f"{station.name}.input"
+
+    def count_delivered(station: Node) -> int:
+        return len(os.listdir(locate_delivered(station))) if locate_delivered(station).exists() else 0
+
+    def verify_delivered(station: Node) -> float:
+        """Returns the time of the last delivery."""
+        run_command("sha256sum", "--check", "--quiet", station.directory.with_suffix(".sha256"), cwd=locate_delivered(station))
+        return locate_delivered(station).stat().st_mtime
 
     stalled, arriving = relays[: args.stalled_count], relays[args.stalled_count :]
     measured = list(zip(stations, file_counts))[args.stalled_count :]
@@ -91,14 +97,10 @@ def measure_unloading(args: argparse.Namespace, fleet: Fleet, pool: ThreadPoolEx
                 for dial in dials:
                     dial.result()
                 for station, file_count in measured:
-                    wait_until(lambda: len(list_delivered(station)) == file_count, DELIVERY_TIMEOUT_S)  # noqa: B023
+                    wait_until(lambda: count_delivered(station) == file_count, DELIVERY_TIMEOUT_S)  # noqa: B023
     finally:
         send_signal(relays, signal.SIGCONT)
-    waits_s = [max(path.stat().st_ctime for path in list_delivered(station)) - start_time for station, _ in measured]
-    for station, _ in measured:
-        for path in list_delivered(station):
-            if path.read_bytes() != generate_content(station.name, int(path.name), args.file_bytes):
-                raise SystemExit(f"{path} differs from its source")
+    waits_s = [end_time - start_time for end_time in pool.map(verify_delivered, [station for station, _ in measured])]
     deciles = statistics.quantiles(waits_s, n=10)
     meter.print_report(sum(count for _, count in measured) * args.file_bytes)
     print(f"    10%, half, 90% and all relays were delivered after {deciles[0]:.1f}, {deciles[4]:.1f}, {deciles[8]:.1f} and {max(waits_s):.1f} s")

@@ -7,12 +7,15 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"courier/internal/base/store/delivery"
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/bundle"
 	"courier/internal/format/manifest"
@@ -35,14 +38,19 @@ type sealedPiece struct {
 
 func sealFiles(fileCount int, sizeBytes int64, firstIndex uint8) (pieces []sealedPiece) {
 	for sequence := range fileCount {
-		f := newSource(uint32(sequence), fmt.Sprintf("sensor-%d/%06d.bin", sequence%7, sequence), int(sizeBytes), func(f *sourceFile) {
-			f.K, f.BlockBytes = manifest.ChooseK(sizeBytes, manifest.DefaultMinPieceBytes), manifest.DefaultBlockBytes
-		})
-		for index := range piece.NewIndexRange(firstIndex, int(f.K)).All() {
-			pieces = append(pieces, sealedPiece{f, index, f.sealPiece(index)})
-		}
-		f.content = nil
+		pieces = append(pieces, sealFile(sequence, sizeBytes, firstIndex, 7)...)
 	}
+	return pieces
+}
+
+func sealFile(sequence int, sizeBytes int64, firstIndex uint8, station fleet.NodeID) (pieces []sealedPiece) {
+	f := newSource(uint32(sequence), fmt.Sprintf("sensor-%d/%06d.bin", sequence%7, sequence), int(sizeBytes), func(f *sourceFile) {
+		f.ID.Station, f.K, f.BlockBytes = station, manifest.ChooseK(sizeBytes, manifest.DefaultMinPieceBytes), manifest.DefaultBlockBytes
+	})
+	for index := range piece.NewIndexRange(firstIndex, int(f.K)).All() {
+		pieces = append(pieces, sealedPiece{f, index, f.sealPiece(index)})
+	}
+	f.content, f.payload = nil, nil
 	return pieces
 }
 
@@ -60,8 +68,12 @@ func receivePieces(store *Store, pieces []sealedPiece) error {
 	})
 	group.Go(func() error {
 		defer close(commitRequests)
-		for _, p := range pieces {
-			if err := writeBlocks(store, p.file, piece.Range{Index: p.index}, p.blocks); err != nil {
+		var createPiece piece.CreateFunc
+		for index, p := range pieces {
+			if index == 0 || p.file != pieces[index-1].file { // The pieces of a file are one offer.
+				createPiece = store.PrepareFile(p.file.manifest)
+			}
+			if err := writeRange(createPiece, p.file, piece.Range{Index: p.index}, p.blocks); err != nil {
 				return err
 			}
 			select {
@@ -128,13 +140,40 @@ func BenchmarkBundles(b *testing.B) {
 // BenchmarkStations is BenchmarkBundles for 500 stations behind 16 gateways. The busiest has 20 times the median load. Each closes
 // a bundle a second while the fleet writes 20,000 files a second, whose sizes are exponential with a mean of 2 kB.
 func BenchmarkStations(b *testing.B) {
+	b.Run("alone", func(b *testing.B) {
+		fileCount, contacts := sealStationBundles()
+		measureContacts(b, fileCount, contacts)
+	})
+	// A million small files and 350 MB/s for a minute have this ratio.
+	b.Run("beside-4.2GB", func(b *testing.B) {
+		fileCount, contacts := sealStationBundles()
+		random, large := rand.New(rand.NewPCG(3, 4)), make([][]sealedPiece, 8)
+		var sealing sync.WaitGroup
+		for contact := range large {
+			var sizes []int
+			for remainingBytes := int(525e6); remainingBytes > 0; remainingBytes -= sizes[len(sizes)-1] {
+				sizes = append(sizes, min(int(30e6*random.ExpFloat64()), remainingBytes))
+			}
+			fileCount += len(sizes)
+			sealing.Go(func() {
+				for index, sizeBytes := range sizes {
+					large[contact] = append(large[contact], sealFile(contact<<16+index, int64(sizeBytes), 0, 1000)...)
+				}
+			})
+		}
+		sealing.Wait()
+		measureContacts(b, fileCount, append(contacts, large...))
+	})
+}
+
+func sealStationBundles() (fileCount int, contacts [][]sealedPiece) {
 	const stationCount, gatewayCount, filesPerSecond, secondCount = 500, 16, 20_000, 10
 	random, weights, totalWeight := rand.New(rand.NewPCG(1, 2)), make([]float64, stationCount), 0.0
 	for station := range weights {
 		weights[station] = min(math.Exp(1.2*random.NormFloat64()), 20)
 		totalWeight += weights[station]
 	}
-	contacts, fileCount := make([][]sealedPiece, gatewayCount), 0
+	contacts = make([][]sealedPiece, gatewayCount)
 	for second := range secondCount {
 		for station, weight := range weights {
 			members := make([]*sourceFile, int(math.Ceil(weight/totalWeight*filesPerSecond)))
@@ -146,7 +185,7 @@ func BenchmarkStations(b *testing.B) {
 			fileCount += len(members)
 		}
 	}
-	measureContacts(b, fileCount, contacts)
+	return fileCount, contacts
 }
 
 func sealBundle(members []*sourceFile, k uint8) (pieces []sealedPiece) {
@@ -158,6 +197,13 @@ func sealBundle(members []*sourceFile, k uint8) (pieces []sealedPiece) {
 	return pieces
 }
 
+// An undisturbedRestoreState answers for a whole batch, as the node does.
+type undisturbedRestoreState struct{ delivery.RestoreState }
+
+func (undisturbedRestoreState) ReadSettlement() (acked, settled custody.IDSet, isUndisturbed bool) {
+	return acked, settled, true
+}
+
 // measureContacts receives the pieces of all contacts at once, which must deliver fileCount files.
 func measureContacts(b *testing.B, fileCount int, contacts [][]sealedPiece) {
 	startCPUTime := getCPUTime()
@@ -166,6 +212,7 @@ func measureContacts(b *testing.B, fileCount int, contacts [][]sealedPiece) {
 		requireSuccess(b, Initialize(vfs.OS, newLayout(root), true))
 		store, _, err := openStore(vfs.OS, newLayout(root), func(options *Options) {
 			options.GetStationName = func(id fleet.NodeID) (string, bool) { return id.String(), true }
+			options.Restore = undisturbedRestoreState{options.Restore}
 		})
 		requireSuccess(b, err)
 		ctx, stopMaintenance := context.WithCancel(b.Context())

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math"
 
+	"courier/internal/base/store/delivery"
 	"courier/internal/custody"
 	"courier/internal/format/bundle"
 	"courier/internal/format/manifest"
@@ -40,6 +41,8 @@ type unpacking struct {
 	file  *stagedFile
 	// payload has every data block.
 	payload io.ReaderAt
+	// settlement may be outdated, because the deliverer checks each hold again.
+	settlement delivery.Settlement
 	// isUndecodable has the members that the station must send again.
 	isUndecodable map[manifest.FileID]bool
 	// wasRepaired has the members for which pieces were found that decode to their hashes, and the bundle for its table.
@@ -108,6 +111,7 @@ func (u *unpacking) settleMembers() error {
 // why any other is not settled.
 func (u *unpacking) deliverMembers(members []placedMember) (mismatched []placedMember, stopErr error) {
 	s := u.store
+	u.settlement = s.deliveries.ReadSettlement()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	files := make([]*stagedFile, len(members))
@@ -209,7 +213,7 @@ func (s *Store) isMemberSettled(id manifest.FileID) bool {
 // stageMember returns nil if the member is held. It requires mutex.
 func (u *unpacking) stageMember(member placedMember) *stagedFile {
 	s := u.store
-	if s.checkMemberHold(u.file, member.ID) != nil {
+	if s.checkMemberHold(u.file, member.ID, &u.settlement) != nil {
 		return nil
 	}
 	if other := s.files[member.ID]; other != nil { // the pieces of a manifest of its own
@@ -239,8 +243,11 @@ func (s *Store) dropMember(file *stagedFile, state fileState, reason error) {
 }
 
 // checkMemberHold is checkHold for a member of parent that is not staged. It requires mutex.
-func (s *Store) checkMemberHold(parent *stagedFile, id manifest.FileID) error {
-	switch other, err := s.files[id], s.checkRestoreHold(id); {
+func (s *Store) checkMemberHold(parent *stagedFile, id manifest.FileID, settlement *delivery.Settlement) (err error) {
+	if !settlement.IsReleased(id) {
+		err = s.checkRestoreHold(id)
+	}
+	switch other := s.files[id]; {
 	case s.options.Keys != nil && s.options.Keys.IsBeyondCutOff(id, parent.signerGeneration):
 		return errBeyondCutOff
 	case err != nil:
@@ -256,7 +263,7 @@ func (s *Store) checkMemberHold(parent *stagedFile, id manifest.FileID) error {
 func (s *Store) checkBundleHold(file *stagedFile) (err error) {
 	for index := range file.waitingMembers {
 		if id := file.waitingMembers[index].ID; !s.isMemberSettled(id) {
-			reason := s.checkMemberHold(file, id)
+			reason := s.checkMemberHold(file, id, &delivery.Settlement{})
 			if reason == nil {
 				return nil
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -94,16 +95,25 @@ func (s *Store) deliverVerified() {
 // listDeliverable returns the verified files, except those on which a hold was placed during their assembly.
 func (s *Store) listDeliverable() (queue []*delivery.Delivery) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.hasUrgentVerified, s.verifiedBytes = false, 0
-	for _, file := range s.filesByState[stateVerified].listSorted() {
-		if err := s.checkHold(file); err != nil {
+	files := slices.Collect(maps.Values(s.filesByState[stateVerified]))
+	s.mutex.Unlock()
+	slices.SortFunc(files, func(a, b *stagedFile) int { return a.ID.Compare(b.ID) })
+	settlement := s.deliveries.ReadSettlement() // after their assemblies, and without mutex, because it may wait
+	deliveries := make([]delivery.Delivery, len(files))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, file := range files {
+		if file.state != stateVerified {
+			continue
+		} else if err := s.checkHoldAt(file, &settlement); err != nil {
 			s.stopDelivery(file, stateHeld, err)
 		} else {
-			queue = append(queue, &delivery.Delivery{
+			deliveries[index] = delivery.Delivery{
 				StagedID: file.ID, SourcePath: file.getDeliverable().Path, VerifiedStamp: file.verifiedStamp,
 				IsAgain: file.secret.Again, HasReference: file.secret.Delta.HasReference(), IsAnsweredInquiry: file.isDuplicate, IsMember: file.isMember(),
-			})
+			}
+			queue = append(queue, &deliveries[index])
 		}
 	}
 	return queue

@@ -34,15 +34,20 @@ func (s *Store) checkRestoreHold(id manifest.FileID) error {
 
 // checkHold returns why a complete file must not be delivered yet, or nil. It is called before the
 // assembly and again before the rename. Whatever ends a hold calls retryFiles(stateHeld). It requires mutex.
-func (s *Store) checkHold(file *stagedFile) error {
+func (s *Store) checkHold(file *stagedFile) error { return s.checkHoldAt(file, &delivery.Settlement{}) }
+
+// checkHoldAt is checkHold, but asks the node only about a file that settlement does not release.
+func (s *Store) checkHoldAt(file *stagedFile, settlement *delivery.Settlement) error {
 	if file.secret.IsBundle() {
 		return cmp.Or(s.checkBundleHold(file), s.checkExpansionHold(file))
 	}
 	if s.isBeyondCutOff(file) {
 		return errBeyondCutOff
 	}
-	if err := s.checkRestoreHold(file.getFileID()); err != nil {
-		return err
+	if id := file.getFileID(); !settlement.IsReleased(id) {
+		if err := s.checkRestoreHold(id); err != nil {
+			return err
+		}
 	}
 	if err := cmp.Or(s.checkMarkerHold(file), s.checkExpansionHold(file)); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 )
 
 const (
@@ -79,9 +80,15 @@ func appendFrame(buffer []byte, f frame, offset int64) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, computeFrameChecksum(buffer[len(buffer)-8:], offset))
 }
 
+// maxGrowthBytes limits the doubling of a buffer of records.
+const maxGrowthBytes = 4 << 20
+
 func appendRecord(buffer, record []byte, offset int64) ([]byte, error) {
 	if len(record) > MaxRecordBytes {
 		return buffer, fmt.Errorf("record of %d bytes exceeds the limit of %d bytes", len(record), MaxRecordBytes)
+	}
+	if sizeBytes := FrameBytes + len(record); cap(buffer)-len(buffer) < sizeBytes { // append would copy a long batch five times.
+		buffer = slices.Grow(buffer, max(sizeBytes, min(len(buffer), maxGrowthBytes)))
 	}
 	return append(appendFrame(buffer, newRecordFrame(record), offset), record...), nil
 }

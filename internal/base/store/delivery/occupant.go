@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"path"
@@ -15,13 +14,7 @@ import (
 	"courier/internal/base/store/tree"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
-	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
-)
-
-const (
-	minConcurrentLookups = 64
-	maxConcurrentLookups = 4
 )
 
 // inspectPath finds what is in the way of in.Candidate. found is empty unless that is a tree.
@@ -58,25 +51,6 @@ func (p *planner) inspectPath(in *placement.Input) (occupant placement.Occupant,
 	return occupant, found, err
 }
 
-// findAbsentPaths makes the last lookup of findOccupiedPath for a long queue on several cores.
-func (r *Registry) findAbsentPaths(queue []*Delivery) map[history.PathKey]bool {
-	if len(queue) < minConcurrentLookups {
-		return nil
-	}
-	errs := concurrency.RunEach(maxConcurrentLookups, queue, func(d *Delivery) error {
-		if err := cmp.Or(d.Err, manifest.ValidatePath(d.Entry.Path)); err != nil {
-			return nil
-		}
-		_, err := r.fs.Lstat(r.layout.GetOutputPath(&d.Entry).String())
-		return err
-	})
-	isAbsent := make(map[history.PathKey]bool, len(queue))
-	for index, err := range errs {
-		isAbsent[queue[index].Entry.PathKey()] = errors.Is(err, fs.ErrNotExist)
-	}
-	return isAbsent
-}
-
 // findOccupiedPath returns the path of entry, or its first ancestor that is not a directory.
 func (p *planner) findOccupiedPath(entry *history.Entry) (occupiedPath string, info fs.FileInfo, err error) {
 	r := p.registry
@@ -88,9 +62,7 @@ func (p *planner) findOccupiedPath(entry *history.Entry) (occupiedPath string, i
 		}
 		return err
 	})
-	if err == nil && p.isAbsent[entry.PathKey()] {
-		err = fs.ErrNotExist
-	} else if err == nil || occupiedPath != entry.Path {
+	if err == nil || occupiedPath != entry.Path {
 		info, err = r.fs.Lstat(filepath.Join(r.layout.OutputDirectory, entry.StationName, occupiedPath))
 	}
 	return occupiedPath, info, err

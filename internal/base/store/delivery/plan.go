@@ -2,14 +2,20 @@ package delivery
 
 import (
 	"cmp"
+	"errors"
 	"slices"
-	"sync"
 
 	"courier/internal/base/store/placement"
 	"courier/internal/base/store/tree"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
+)
+
+const (
+	filesPerPlanner = 256
+	maxPlannerCount = 4
 )
 
 // A planner collects the input of [placement.Decide] for the files of one batch. The history does not
@@ -18,7 +24,6 @@ type planner struct {
 	registry       *Registry
 	newestVersions map[history.PathKey]*history.Entry
 	isUnrelated    map[history.PathKey]bool // a result of [history.History.SelectUnrelated]
-	isAbsent       map[history.PathKey]bool // a result of findAbsentPaths
 	hasContent     map[history.ContentKey]bool
 	directories    tree.DirectorySet // found to be directories, not symbolic links
 	knowledge      map[fleet.NodeID]*placement.Knowledge
@@ -38,6 +43,7 @@ func (r *Registry) IsNewer(a, b *history.Entry) bool {
 // PlanBatch splits queue into the deliveries that have a plan or an error, and those that must wait.
 func (r *Registry) PlanBatch(queue []*Delivery) (batch, waiting []*Delivery) {
 	p := r.newPlanner()
+	p.newestVersions, p.hasContent = make(map[history.PathKey]*history.Entry, len(queue)), make(map[history.ContentKey]bool, len(queue))
 	paths := make([]history.PathKey, len(queue))
 	for index, d := range queue {
 		paths[index] = d.Entry.PathKey()
@@ -45,13 +51,16 @@ func (r *Registry) PlanBatch(queue []*Delivery) (batch, waiting []*Delivery) {
 			p.newestVersions[d.Entry.PathKey()] = &d.Entry
 		}
 	}
-	var lookup sync.WaitGroup
-	lookup.Go(func() { p.isUnrelated, _ = r.history.SelectUnrelated(paths) }) // The lookups of each file report an error.
-	p.isAbsent = r.findAbsentPaths(queue)
-	lookup.Wait()
+	p.isUnrelated, _ = r.history.SelectUnrelated(paths) // The lookups of each file report an error.
+	p.loadKnowledge(queue)
+	isPlanned := p.planUnrelated(queue)
+	batch = make([]*Delivery, 0, len(queue))
 	for i, d := range queue {
-		if d.Err == nil {
+		if d.Err == nil && !isPlanned[i] {
 			d.Err = p.planStagedFile(d)
+		}
+		if errors.Is(d.Err, ErrUndecided) {
+			r.markUndecided(d.Entry.ID, d)
 		}
 		switch {
 		case d.Err == nil && !d.conflictingPaths.isEmpty(): // changes the tree that the other plans rely on
@@ -63,6 +72,29 @@ func (r *Registry) PlanBatch(queue []*Delivery) (batch, waiting []*Delivery) {
 		}
 	}
 	return batch, waiting
+}
+
+// planUnrelated plans those files of a long queue whose paths are new on several cores, and reports which they were.
+func (p *planner) planUnrelated(queue []*Delivery) (isPlanned []bool) {
+	isPlanned = make([]bool, len(queue))
+	if len(queue) < 2*filesPerPlanner {
+		return isPlanned
+	}
+	var starts []int
+	for start := 0; start < len(queue); start += filesPerPlanner {
+		starts = append(starts, start)
+	}
+	concurrency.RunEach(maxPlannerCount, starts, func(start int) error {
+		own := *p // The plans change nothing but directories, because every station has its knowledge.
+		own.directories = tree.DirectorySet{}
+		for index := start; index < min(start+filesPerPlanner, len(queue)); index++ {
+			if d := queue[index]; d.Err == nil && p.isUnrelated[d.Entry.PathKey()] {
+				d.Err, isPlanned[index] = own.planStagedFile(d), true
+			}
+		}
+		return nil
+	})
+	return isPlanned
 }
 
 // claimDestination reports whether entry is independent of the batch so far, and if so adds it.
@@ -107,7 +139,6 @@ func (p *planner) planContent(d *Delivery) error {
 		return err
 	}
 	if err = p.planDelivery(d, in); err == nil && d.decision == placement.Wait {
-		p.registry.markUndecided(d.Entry.ID, d)
 		return ErrUndecided
 	}
 	d.mayBeLastCopy = d.decision == placement.DropDuplicate && p.registry.mayBeLastCopy(in.Copies)
@@ -263,6 +294,26 @@ func (p *planner) listCopies(entry *history.Entry, ignoredID manifest.FileID) ([
 	return slices.DeleteFunc(copies, func(other *history.Entry) bool {
 		return other.ID == ignoredID || !other.ID.IsFile() || other.IsOldDuplicate()
 	}), err
+}
+
+// loadKnowledge calls getKnowledge for the stations of queue. Without a takeover or an unexplained ack, they all have the same.
+func (p *planner) loadKnowledge(queue []*Delivery) {
+	var common *placement.Knowledge
+	for _, d := range queue {
+		station := d.Entry.ID.Station
+		if p.knowledge[station] != nil {
+			continue
+		} else if len(p.knowledge) == 1 {
+			common = p.registry.readAnswer(station)
+			settlement := p.registry.ReadSettlement()
+			common.Settled = settlement.settled
+			if !settlement.isUndisturbed || !p.registry.ListDelivered().ContainsAll(settlement.acked.SelectFiles()) {
+				common = nil
+			}
+		}
+		p.knowledge[station] = common
+		p.getKnowledge(station)
+	}
 }
 
 func (p *planner) getKnowledge(station fleet.NodeID) *placement.Knowledge {
