@@ -18,7 +18,8 @@ const (
 
 	// maxSmallPoolWorkers files are being written, or share their fsyncs.
 	maxSmallPoolWorkers = 2048
-	bundlePoolWorkers   = 512
+	// bundlePoolWorkers bundles wait for their members. A fleet of 500 busy stations closes that many in 8 s.
+	bundlePoolWorkers = 4096
 
 	minLargePoolWorkers   = 8
 	largePoolBytesPerCore = 16 << 20
@@ -47,7 +48,7 @@ func newAssemblyPools(coderCount int) (small, large, bundles *assemblyPool) {
 	// Small files mostly wait for their fsync, which many can share.
 	small, large = newPool(min(vfs.GetDescriptorShare(8), maxSmallPoolWorkers), smallPoolBytes), newPool(max(minLargePoolWorkers, coderCount/2), largeBytes)
 	// A bundle waits for its members, which need the workers of the other pools.
-	return small, large, &assemblyPool{maxWorkerCount: min(vfs.GetDescriptorShare(32), bundlePoolWorkers), memory: large.memory}
+	return small, large, &assemblyPool{maxWorkerCount: min(vfs.GetDescriptorShare(8), bundlePoolWorkers), memory: large.memory}
 }
 
 // isSmall reports whether f is shorter than one run of the disk. It shares that run and its fsync with other files.

@@ -1,9 +1,14 @@
 package store
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"courier/internal/format/manifest"
+	"courier/internal/storage/vfs"
 )
 
 func TestPauseBetweenBatchesEndsAtMaxPausedBytes(t *testing.T) {
@@ -23,5 +28,33 @@ func TestPauseBetweenBatchesEndsAtMaxPausedBytes(t *testing.T) {
 	}
 	if s.mayBatchGrow() {
 		t.Error("the pause continued after maxPausedBytes")
+	}
+}
+
+func TestOnlyADiskThatWasNeverQuickGetsAPause(t *testing.T) {
+	const slowSyncTime = 50 * time.Millisecond
+	for firstSyncTime, expectsPause := range map[time.Duration]bool{slowSyncTime: true, 100 * time.Microsecond: false} {
+		synctest.Test(t, func(t *testing.T) {
+			var syncTime atomic.Int64
+			x := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, _ string) error {
+				if op == vfs.OpSyncDirectory {
+					time.Sleep(time.Duration(syncTime.Load()))
+				}
+				return nil
+			}), "/")
+			measureDelivery := func(sequence uint32) time.Duration {
+				f, start := newSource(sequence, fmt.Sprint(sequence), 10, func(f *sourceFile) { f.K = 1 }), time.Now()
+				requireSuccess(t, writePieces(x.store, f, 0), commitAll(x.store))
+				return time.Since(start)
+			}
+			syncTime.Store(int64(firstSyncTime))
+			measureDelivery(1)
+			time.Sleep(time.Minute)
+			syncTime.Store(int64(slowSyncTime))
+			x.store.groupCount.Add(1) // An assembly is running.
+			if first, second := measureDelivery(2), measureDelivery(3); second > first != expectsPause {
+				t.Errorf("after a batch with fsyncs of %s, two deliveries took %s and %s, expected a pause: %t", firstSyncTime, first, second, expectsPause)
+			}
+		})
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -104,4 +106,47 @@ func (r *recorder) listDelivered() map[manifest.FileID]bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return maps.Clone(r.delivered)
+}
+
+// Several planners share a batch of this length.
+func TestLongBatchOverwritesNoOccupant(t *testing.T) {
+	var renameCount atomic.Int32
+	x, members := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, path string) error {
+		if op == vfs.OpRename && strings.HasSuffix(path, ".bin") {
+			renameCount.Add(1)
+		}
+		return nil
+	}), "/"), make([]*sourceFile, 1200)
+	for index := range members {
+		members[index] = newMember(uint32(index), 1)
+		members[index].content = members[index].payload
+	}
+	occupied := []*sourceFile{members[3], members[700], members[1199]}
+	for _, member := range occupied {
+		path := "/" + member.outputName()
+		requireSuccess(t, vfs.MkdirAllSynced(x.fs, filepath.Dir(path), 0o755), vfs.WriteFileAtomic(x.fs, path, []byte("occupant"), 0o644))
+	}
+	renameCount.Store(0)
+	f := newBundle(0, members, func(f *sourceFile) { f.K, f.BlockBytes = 1, manifest.DefaultBlockBytes })
+	x.store.deliveries.LockTree() // until all members are verified
+	requireSuccess(t, writePieces(x.store, f, 0))
+	x.store.mutex.Lock()
+	for len(x.store.filesByState[stateVerified]) < len(members) {
+		x.store.stateChanged.Wait()
+	}
+	x.store.mutex.Unlock()
+	x.store.deliveries.UnlockTree()
+	requireSuccess(t, commitAll(x.store))
+	for _, member := range members {
+		expected := member.content
+		if slices.Contains(occupied, member) {
+			expected = []byte("occupant")
+		}
+		if content, err := vfs.ReadFile(x.fs, "/"+member.outputName()); !bytes.Equal(content, expected) {
+			t.Fatalf("%s has %q and the error %v, expected %q", member.Path, content, err, expected)
+		}
+	}
+	if versions := requireValue(readTree(x.fs, "/versions")); len(versions) != len(occupied) || int(renameCount.Load()) != len(members) {
+		t.Errorf("the versions directory has %q after %d renames, expected the %d conflicts and no failed rename", versions, renameCount.Load(), len(occupied))
+	}
 }

@@ -136,16 +136,18 @@ func (s *Store) abandonMember(member *groupMember) {
 func (s *Store) verifyGroup(group []groupMember) {
 	var requests []staging.SyncRequest
 	var members []*groupMember
+	var maxBytes int64
 	for index := range group {
 		if member := &group[index]; member.open != nil {
 			members, requests = append(members, member), append(requests, staging.SyncRequest{
 				File: member.open, SizeBytes: member.getContentBytes(),
 				SetTime: func() error { return s.fs.Chtimes(member.content.Path, member.secret.ModTime) },
 			})
+			maxBytes = max(maxBytes, member.getContentBytes())
 		}
 	}
 	errs := s.disk.SyncSmall(requests...)
-	scratch := buffer.Acquire(maxGroupMemberBytes)
+	scratch := buffer.Acquire(int(maxBytes))
 	defer buffer.Release(scratch)
 	for index, member := range members {
 		info, err := member.open.Stat() // first, so that a write during the read-back also changes the stamp

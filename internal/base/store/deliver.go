@@ -23,6 +23,8 @@ const (
 	batchPauseFactor = 2
 	minBatchPause    = 100 * time.Millisecond
 	maxBatchPause    = 4 * time.Second
+	// The shortest batch shows what the fsyncs cost. Any longer one on a quick disk was busy, and a pause would only delay acks.
+	shortestBatchFactor = 20
 	// maxPausedFiles take the deliverer longer than its fsyncs, or else a hard disk has synced them in one batch.
 	maxPausedFiles = 1024
 	// A disk that verifies maxPausedBytes within a pause loses little to a batch, and its relays would all wait for the last.
@@ -32,15 +34,17 @@ const (
 // runDeliverer delivers files as they become verified. Those that do so during one batch share the
 // fsyncs of the next.
 func (s *Store) runDeliverer() {
-	for {
+	for maxPause := maxBatchPause; ; {
 		select {
 		case <-s.lifetime.Done():
 			return
 		case <-s.deliveryRequests:
 		}
 		start := time.Now()
-		s.deliverVerified()
-		s.waitForNextBatch(min(s.computeBatchPause(time.Since(start)), maxBatchPause))
+		if s.deliverVerified() {
+			maxPause = min(maxPause, shortestBatchFactor*time.Since(start))
+		}
+		s.waitForNextBatch(min(s.computeBatchPause(time.Since(start)), maxPause))
 	}
 }
 
@@ -67,7 +71,8 @@ func (s *Store) mayBatchGrow() bool {
 		s.verifiedBytes < maxPausedBytes && !s.hasUrgentVerified
 }
 
-func (s *Store) deliverVerified() {
+// deliverVerified reports whether it has renamed a file.
+func (s *Store) deliverVerified() (hasRenamed bool) {
 	s.deliveries.LockTree()
 	defer s.deliveries.UnlockTree()
 	queue := s.listDeliverable()
@@ -82,6 +87,7 @@ func (s *Store) deliverVerified() {
 		batch, waiting := s.deliveries.PlanBatch(queue)
 		batch = s.deferPinned(batch)
 		s.deliveries.PublishBatch(batch)
+		hasRenamed = hasRenamed || slices.ContainsFunc(batch, func(d *delivery.Delivery) bool { return d.Err == nil && d.NeedsRename() })
 		queue = slices.Concat(waiting, s.finishBatch(batch))
 		err = s.deliveries.LogRenamed()
 	}
@@ -90,6 +96,7 @@ func (s *Store) deliverVerified() {
 	for _, d := range queue {
 		s.postponeDelivery(s.files[d.StagedID], err)
 	}
+	return hasRenamed && err == nil
 }
 
 // listDeliverable returns the verified files, except those on which a hold was placed during their assembly.

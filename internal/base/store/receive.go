@@ -12,7 +12,7 @@ import (
 )
 
 // maxUncommittedFiles bounds the open descriptors, of which a file has up to four.
-var maxUncommittedFiles = min(2*vfs.GetDescriptorShare(16), 1024)
+var maxUncommittedFiles = min(2*vfs.GetDescriptorShare(16), bundlePoolWorkers)
 
 // PrepareFile implements [piece.Sink]. The pieces of a delivered or settled file are discarded.
 func (s *Store) PrepareFile(m *manifest.Manifest) piece.CreateFunc {
