@@ -48,7 +48,7 @@ func (m *machine) startProcess() *process {
 	if m.memberKey != nil {
 		handler = handler.WithAttrs([]slog.Attr{slog.String("at", m.memberKey.Name)})
 	}
-	logger := slog.New(copyDropHandler{handler, m.trial})
+	logger := slog.New(eventHandler{handler, m.trial})
 	disk := sharedDisk{m.disk, m.trial.hasFeature(featureSparseFiles)}
 	options := daemon.Options{
 		Directory: nodeDirectory, Config: m.loadSettings(), FS: vfs.Inject(disk, p.interceptOperation), Clock: m, Logger: logger, Host: p,

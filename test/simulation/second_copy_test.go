@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"path"
 	"slices"
@@ -199,21 +198,4 @@ func (t *trial) restoreHook() {
 		t.recordEvent(rules.HookAbsenceEvent{AwaitsArchive: t.hasFeature(featureRemoveWhen)})
 	}
 	t.toggleHook()
-}
-
-// copyDropHandler records each kept copy of which a station's log says that it was dropped.
-type copyDropHandler struct {
-	slog.Handler
-	trial *trial
-}
-
-func (h copyDropHandler) Handle(ctx context.Context, record slog.Record) error {
-	if record.Message == "dropped a kept copy" {
-		for attribute := range record.Attrs {
-			if attribute.Key == "file_id" {
-				h.trial.recordEvent(rules.CopyDropEvent{ID: attribute.Value.String()})
-			}
-		}
-	}
-	return h.Handler.Handle(ctx, record)
 }

@@ -91,7 +91,7 @@ func (n *node) recordCarriers(ctx context.Context) error {
 	carriers := audit.Carriers{}
 	err := n.client.ListFiles(ctx, api.FileQuery{OmitsHistory: true}, func(file api.File) error {
 		if id := getCarrierID(file); id != "" {
-			carriers[id] = file.ID
+			carriers[id] = append(carriers[id], file.ID)
 		}
 		return nil
 	})

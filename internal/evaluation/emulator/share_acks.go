@@ -79,7 +79,7 @@ func (n *node) watchAcks(ctx context.Context, sessions []*session) {
 				listedIDs[file.ID] = true
 			}
 			if id := getCarrierID(file); id != "" && s.isSampled(id) {
-				carriers[id] = file.ID
+				carriers[id] = append(carriers[id], file.ID)
 			}
 			return nil
 		})

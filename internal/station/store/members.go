@@ -195,6 +195,7 @@ func (s backlogStore) ReportUnreadable(name string) {
 }
 
 func (s backlogStore) OfferBundle(header manifest.Header) {
+	s.options.Logger.Debug("offering a bundle", "bundle_id", header.ID, "members", s.backlog.GetMembers(header.ID))
 	s.options.Observer.AddSource(header)
 	s.producer.AddPayload(header)
 }
@@ -405,6 +406,7 @@ func (s *Station) ListExpirableBundles(news News) (ids []manifest.FileID) {
 		hasLost, hasUnprotected := s.classifySingles(bundle.Members.Subtract(elsewhere), news)
 		isUseful := !conditions.IsBaseIncapable && !conditions.isOversize(bundle) && news.MayArrive(bundle.Header)
 		if !hasLost && (!isUseful || !hasUnprotected && bundle.Members.Intersect(unprotected).IsEmpty()) {
+			s.options.Logger.Debug("expiring a retired bundle", "bundle_id", bundle.ID, "is_useful", isUseful)
 			ids = append(ids, bundle.ID)
 		}
 	}

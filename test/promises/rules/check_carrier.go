@@ -9,6 +9,55 @@ import (
 // A carrier is a bundle or an improved payload. Relays list it under an ID of its own, so the rules
 // for a version's pieces apply to the carriers that its station has listed.
 
+// BundleEvent is a station's report that it offers a bundle. Real processes have none, so their rules know only the
+// bundles of a listing.
+type BundleEvent struct {
+	ID        string
+	MemberIDs []string
+}
+
+func (e BundleEvent) applyTo(c *checker) {
+	c.getID(e.ID).hasLoggedMembers = true
+	for _, text := range e.MemberIDs {
+		c.recordCarrier(c.getID(text), FileLine{BundleID: e.ID})
+	}
+}
+
+// BundleExpiryEvent is a station's report that it gives up a retired bundle. If that IsUseful, it could still have arrived,
+// so the station claims that each pending member is protected without it.
+type BundleExpiryEvent struct {
+	ID       string
+	IsUseful bool
+}
+
+func (e BundleExpiryEvent) applyTo(c *checker) {
+	bundle := c.getID(e.ID)
+	bundle.replacementIndex = cmp.Or(bundle.replacementIndex, c.index)
+	for _, member := range bundle.listUnsettledMembers(c.index) {
+		if e.IsUseful && member.currentCarrier != bundle {
+			member.protectingID = cmp.Or(member.currentCarrier, member)
+		}
+	}
+}
+
+// isProtectionImplied reports whether the station has expired a bundle of id because the payload in line was protected, and
+// no node can have lost a piece of that.
+func (c *checker) isProtectionImplied(id *idState, line FileLine) bool {
+	for _, node := range c.nodes {
+		if max(node.damageIndex, node.lossIndex) > id.file.creationIndex {
+			return false
+		}
+	}
+	return id.protectingID != nil && id.protectingID.id == cmp.Or(line.BundleID, line.ReplacementID, line.ID)
+}
+
+// isObsoleteBundle reports whether the present base has acked each member of id, in whichever payload it arrived.
+func (c *checker) isObsoleteBundle(id *idState) bool {
+	return id.hasLoggedMembers && !slices.ContainsFunc(id.members, func(member *idState) bool {
+		return member.file == nil || c.hasStationLostStore(member.file) || !c.wasAckedBy(member, c.index)
+	})
+}
+
 // recordCarrier records the carrier that line names for the version id, if any.
 func (c *checker) recordCarrier(id *idState, line FileLine) {
 	text := cmp.Or(line.BundleID, line.ReplacementID)
@@ -67,6 +116,9 @@ func (c *checker) mayHaveSettledMember(id *idState, index int) bool {
 func (c *checker) findCarrierExemption(w withdrawal) (exemption Exemption) {
 	for _, member := range w.piece.id.listUnsettledMembers(w.eventIndex) {
 		hasLeftBundle := member.currentCarrier != w.piece.id && hasSequenceFrom(w.piece.id.id, firstBundleSequence)
+		if bundle := w.piece.id; bundle.hasLoggedMembers {
+			hasLeftBundle = bundle.replacementIndex != 0 && bundle.replacementIndex < w.eventIndex
+		}
 		exemption = cmp.Or(exemptionReplacedBundle.grantIf(hasLeftBundle), c.findWithdrawalExemption(member, w.eventIndex))
 		if exemption == "" {
 			break

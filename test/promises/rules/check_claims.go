@@ -43,7 +43,7 @@ func (AuditEvent) applyTo(c *checker) {
 			c.recordSpread(station, id, line)
 			// A holder that has lost its pieces counts until the station hears of that.
 			isDamaged := func(relay Holder) bool { return c.getNode(relay.Name).damageIndex > id.file.creationIndex }
-			if line.State != StateProtected || id.isSettledBefore(c.index) {
+			if line.State != StateProtected && !c.isProtectionImplied(id, line) || id.isSettledBefore(c.index) {
 				continue
 			}
 			var holders [][]int

@@ -256,7 +256,7 @@ func (c *checker) checkRelease(v *Verdict, pieces map[string]*survivingPieces) {
 		}
 		surviving := pieces[text]
 		isAckLost := id.file != nil && (id.file.isAckLost || id.file.isForgotten && c.getNode(RoleBase).lines[text].isPending())
-		hasObsoletePieces := surviving != nil && (id.isAcked && !isAckLost || stationLine.State == StateExpired || c.isAckedCarrier(id))
+		hasObsoletePieces := surviving != nil && (id.isAcked && !isAckLost || stationLine.State == StateExpired || c.isAckedCarrier(id) || c.isObsoleteBundle(id))
 		lacksBasis := surviving.isDeliverable() && !stationLine.isPending() && !hasObsoletePieces && id.file != nil && c.hasLostBasis(id.file)
 		v.checkRuleUnless(exemptionLostBasis.grantIf(lacksBasis), ruleRelease, !stationLine.isPending() && !surviving.isDeliverable() && !hasObsoletePieces,
 			"%s is %q at its station (acked: %t), and its pieces are %+v", id, stationLine.State, id.isAcked, surviving)

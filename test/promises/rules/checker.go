@@ -115,6 +115,11 @@ type idState struct {
 	members, carriers []*idState
 	// currentCarrier is the one in the station's last pending line, or nil.
 	currentCarrier *idState
+	// hasLoggedMembers reports a bundle with a [BundleEvent], and replacementIndex is that of its first [BundleExpiryEvent].
+	hasLoggedMembers bool
+	replacementIndex int
+	// protectingID is the payload on whose protection the station has relied when it expired a bundle of this member.
+	protectingID *idState
 	// payloadBytes is the size that relays list, or 0.
 	payloadBytes int
 	// heldIndex is the event since which the station must have the source, or 0.

@@ -121,12 +121,13 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	const bundleID, laterBundleID, improvementID = "1-2-1342177280", "1-2-1342177281", "1-2-1207959552"
 	listMember := func(bundleID, replacementID string) Event {
 		line := newLine(first, "1", StateAccepted)
-		line.BundleID, line.ReplacementID = bundleID, replacementID
+		line.BundleID, line.ReplacementID, line.RequiredPieces = bundleID, replacementID, 2
 		return listStation(line)
 	}
 	listCarrier := func(id string, indexes ...int) Event {
 		return ListingEvent{Node: "r1", Role: RoleRelay, Lines: []FileLine{{ID: id, State: StateAccepted, RequiredPieces: 2, PieceIndexes: indexes}}}
 	}
+	offered, replaced := BundleEvent{bundleID, []string{"1"}}, BundleEvent{laterBundleID, []string{"1"}}
 	bundled, released := eventList{accepted, listMember(bundleID, ""), listCarrier(bundleID, 0)}, eventList{listStation(), listRelay("r1")}
 	bundleGivenUp := eventList{ExpiryEvent{IDs: []string{bundleID}, AreLost: true}, released}
 
@@ -300,9 +301,15 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 
 		"a part every 45 s": {[]Event{ListingEvent{Node: "r1", StatusCounts: FileCounts{PieceCount: 80}}, ParkingEvent{"r1", 1, time.Hour}}, []Rule{rulePartCount}},
 
-		"bundle is freed after its member":      {[]Event{bundled, delivered, listCarrier(bundleID), released}, nil},
-		"bundle loses a piece":                  {[]Event{bundled, listCarrier(bundleID), delivered, released}, []Rule{rulePiece}},
-		"replaced bundle is freed":              {[]Event{bundled, listMember(laterBundleID, ""), listCarrier(laterBundleID, 0), delivered, released}, nil},
+		"bundle is freed after its member":  {[]Event{bundled, delivered, listCarrier(bundleID), released}, nil},
+		"bundle loses a piece":              {[]Event{bundled, listCarrier(bundleID), delivered, released}, []Rule{rulePiece}},
+		"replaced bundle is freed":          {[]Event{bundled, listMember(laterBundleID, ""), listCarrier(laterBundleID, 0), delivered, released}, nil},
+		"logged bundle loses a piece":       {[]Event{accepted, offered, listCarrier(bundleID, 0), listRelay("r1"), delivered, released}, []Rule{rulePiece}},
+		"retired bundle is dropped unasked": {[]Event{accepted, offered, listCarrier(bundleID, 0), replaced, listRelay("r1"), delivered, released}, []Rule{rulePiece}},
+		"expired bundle is freed":           {[]Event{accepted, offered, listCarrier(bundleID, 0), replaced, BundleExpiryEvent{ID: bundleID}, listRelay("r1"), delivered, released}, nil},
+		"bundle expires before its successor is protected": {[]Event{accepted, offered, replaced, BundleExpiryEvent{bundleID, true},
+			listMember(laterBundleID, ""), listCarrier(laterBundleID, 0), AuditEvent{}, delivered, released}, []Rule{ruleProtection}},
+		"a piece of a replaced bundle remains":  {[]Event{accepted, offered, replaced, delivered, acked, listStation(), listCarrier(bundleID, 0)}, []Rule{ruleRelease}},
 		"later bundle loses a piece":            {[]Event{bundled, listMember(laterBundleID, ""), listCarrier(laterBundleID, 0), listRelay("r1"), delivered, released}, []Rule{rulePiece}},
 		"improved payload loses a piece":        {[]Event{accepted, listMember("", improvementID), listCarrier(improvementID, 0), listRelay("r1"), delivered, released}, []Rule{rulePiece}},
 		"done without the ack of the bundle":    {[]Event{bundled, delivered, acked, ContactDoneEvent{late, "r1"}, listCarrier(bundleID, 0), released}, []Rule{ruleDone}},

@@ -40,7 +40,7 @@ var eventTypes = []Event{
 	CreationEvent{}, DeletionEvent{}, SendEvent{}, ListingEvent{}, AuditEvent{}, AppearanceEvent{}, PrefixEvent{}, ParkingEvent{}, ChainEvent{}, HookEvent{},
 	RemovalEvent{}, ExpiryEvent{}, CleanupEvent{}, ResendEvent{}, EarlierResendEvent{}, ConfirmationEvent{}, WaitEvent{}, ContactDoneEvent{},
 	VerificationEvent{}, PushEvent{}, InboxEvent{}, SettingEvent{}, FaultEvent{}, IntrusionEvent{}, DisclosureEvent{}, FailureEvent{},
-	RecoveryEvent{}, CopyDropEvent{}, HookAbsenceEvent{}, ReadbackEvent{},
+	RecoveryEvent{}, CopyDropEvent{}, BundleEvent{}, BundleExpiryEvent{}, HookAbsenceEvent{}, ReadbackEvent{},
 }
 
 // ReadHistory records the events in the log of an earlier history.

@@ -289,9 +289,12 @@ func (c *Checker) checkInventory(relay *nodeState, pieceCounts map[string]int) {
 // uses shows a violation, and only if the station cannot have forgotten that expiry.
 func (c *Checker) checkCarriers(station *nodeState, carriers Carriers) {
 	for _, id := range slices.Sorted(maps.Keys(carriers)) {
-		w, file := c.withdrawals[id], c.filesByID[carriers[id]]
-		if w.relay != "" && file != nil && (!file.delivered || file.deliveryIndex > w.eventIndex) && !station.corrupted && !station.wasRolledBack {
-			c.addViolation("retention", "%s dropped pieces of %s, which carried the undelivered %q", w.relay, id, file.offered.Path)
+		w := c.withdrawals[id]
+		for _, fileID := range carriers[id] {
+			if file := c.filesByID[fileID]; w.relay != "" && file != nil && (!file.delivered || file.deliveryIndex > w.eventIndex) && !station.corrupted && !station.wasRolledBack {
+				c.addViolation("retention", "%s dropped pieces of %s, which carried the undelivered %q", w.relay, id, file.offered.Path)
+				break
+			}
 		}
 		delete(c.withdrawals, id)
 	}

@@ -24,7 +24,7 @@ func TestChecker(t *testing.T) {
 	reportBundle := func(count int) Event {
 		return Event{Node: "relay", Inventory: &Inventory{PieceCounts: map[string]int{"bundle": count}}}
 	}
-	reportCarrier := func(id string) Event { return Event{Node: "station", Carriers: Carriers{id: file.ID}} }
+	reportCarrier := func(id string) Event { return Event{Node: "station", Carriers: Carriers{id: {"unknown", file.ID}}} }
 	delivery := Event{Node: "base", Delivered: &file}
 	replica, finalTree := Event{Node: "member", Replica: &file}, Event{Node: "member", FinalTree: true}
 	sameID := File{Path: "station/b", ID: file.ID}

@@ -105,8 +105,8 @@ type Inventory struct {
 	PieceCounts map[string]int `json:"piece_counts"` // by the ID of a file or a carrier
 }
 
-// Carriers is what a station reported to send in bundles and replacements. It maps the ID of each to that of one pending file in it.
-type Carriers map[string]string
+// Carriers is what a station reported to send in bundles and replacements. It maps the ID of each to those of the pending files in it.
+type Carriers map[string][]string
 
 // Disk is what the emulator found in a node's directory.
 type Disk struct {
