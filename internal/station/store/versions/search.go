@@ -1,7 +1,8 @@
 package versions
 
 import (
-	"strings"
+	"bytes"
+	"slices"
 
 	"courier/internal/station/store/directory"
 	"courier/internal/storage/database"
@@ -30,12 +31,13 @@ func (t *Table) FindBatches(paths []string) (numbers map[int64]bool, _ error) {
 
 // ContainsText reports whether a path in batch contains one of texts. It is several times faster than [Table.ListMatching].
 func (t *Table) ContainsText(batch *Batch, texts []string) (isFound bool, _ error) {
-	arguments := []any{getNumber(batch, 0), getNumber(batch, batch.Count-1)}
-	for _, text := range texts {
-		arguments = append(arguments, []byte(text))
-	}
 	err := t.db.Transact(func(tx *database.Tx) error {
-		isFound = tx.QueryInt("SELECT 1 FROM names WHERE first BETWEEN ? AND ? AND (0"+strings.Repeat(" OR instr(paths, ?)", len(texts))+") LIMIT 1", arguments...) == 1
+		for row := range tx.Query("SELECT paths FROM names WHERE first BETWEEN ? AND ?", getNumber(batch, 0), getNumber(batch, batch.Count-1)) {
+			// SQLite's instr takes 16 ns for a byte.
+			if isFound = slices.ContainsFunc(texts, func(text string) bool { return bytes.Contains(row.GetBytes(0), []byte(text)) }); isFound {
+				break
+			}
+		}
 		return nil
 	})
 	return isFound, err
