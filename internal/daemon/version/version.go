@@ -4,7 +4,7 @@ package version
 import "runtime/debug"
 
 // Release is the version of the first numbered section of CHANGELOG.md.
-const Release = "0.4.0"
+const Release = "0.5.0"
 
 // String returns Release, followed by the abbreviated commit hash when the
 // binary was built in a Git checkout, for example "0.3.0+3f9c2a1".
