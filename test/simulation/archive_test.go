@@ -86,7 +86,9 @@ func (a *archive) observeGrowingFiles() {
 	defer a.mutex.Unlock()
 	base := a.trial.base
 	isIdle := func(_ string, stamp vfs.Stamp) bool {
-		return base.process != nil && !base.mayHaveFailed() && min(base.Uptime(), time.Since(stamp.ChangeTime)) > time.Second/2
+		// A member repeats its torn writes before it leads, as a single base does before it serves.
+		isServing := base.process != nil && (base.memberKey == nil || base.process.contacts.isListening())
+		return isServing && !base.mayHaveFailed() && min(base.Uptime(), time.Since(stamp.ChangeTime)) > time.Second/2
 	}
 	a.checkGrowingUploads()
 	a.visitNewFiles(growingDirectory, isIdle, func(key rules.FileKey, _ uint64) { a.trial.recordEvent(rules.PrefixEvent{FileKey: key}) })

@@ -92,6 +92,7 @@ func (m *machine) takeImage() {
 	m.trial.archive.observeDeliveries()
 	m.image = m.tree.clone()
 	m.image.imageDisk = m.disk.Crash(m.trial.random)
+	m.image.imageDisk.SetCapacity(diskCapacityBytes)
 }
 
 // loseMemberDisk strikes m, and among five sometimes a second member, once no member is missing anything.

@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -253,13 +254,28 @@ func (m *Mirror) copyName(o *operation) error {
 	if err != nil {
 		return err
 	}
-	if o.kind == kindRename {
+	// A member may still have the link to an older version that the leader's hook has taken, or a copy of it.
+	occupant, err := m.fs.Lstat(path)
+	hasFile := err == nil && (vfs.IsSameFile(source, occupant) || m.layout.isContent(o.other) &&
+		occupant.Size() == source.Size() && occupant.ModTime().Equal(source.ModTime()) && m.haveSameBytes(sourcePath, path))
+	switch {
+	case hasFile && o.kind == kindRename:
+		if err := m.fs.SyncDirectory(filepath.Dir(path)); err != nil { // A killed process may not have synced the link.
+			return err
+		}
+		return m.removeName(o.other)
+	case hasFile:
+		return nil
+	case o.kind == kindRename:
 		return m.placeFile(m.step, sourcePath, o.name, source.Mode(), o.mayReplace)
 	}
-	if occupant, err := m.fs.Lstat(path); err == nil && vfs.IsSameFile(source, occupant) {
-		return nil
-	}
 	return m.linkFile(m.step, sourcePath, o.name, source.Mode())
+}
+
+func (m *Mirror) haveSameBytes(firstPath, secondPath string) bool {
+	first, firstErr := hashPath(context.Background(), m.fs, firstPath)
+	second, secondErr := hashPath(context.Background(), m.fs, secondPath)
+	return firstErr == nil && secondErr == nil && bytes.Equal(first, second)
 }
 
 // linkFile replaces any file that n has.
