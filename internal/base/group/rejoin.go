@@ -55,8 +55,8 @@ func (r *Replica) sendProbes() {
 		r.rejoin.addPeer(member.ID)
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.rejoin.answers)) {
-		// A member that was stale may since have become a voter, whose answer planRejoin needs.
-		if a := r.rejoin.answers[id]; a == nil || a.isStale && r.node == nil && id != r.options.ID {
+		// A member that was stale may since have become a voter, and one that never answers may since have been removed.
+		if r.rejoin.answers[id] == nil || r.node == nil && id != r.options.ID {
 			r.sendBody(id, wire.AppendUint64([]byte{typeProbe}, r.options.Nonce))
 		}
 	}
