@@ -14,7 +14,8 @@ type Replicated interface {
 	// CopyAhead copies the large local file at path to a majority, so that its rename delays no other change.
 	// It changes the file's change time.
 	CopyAhead(path string, digest [sha256.Size]byte) error
-	// DescribeRename applies to the next rename of the local file at path into a replicated directory.
+	// DescribeRename applies to the next rename of the local file at path into a replicated directory. Once that has
+	// succeeded, no other file may get the path in this term.
 	DescribeRename(path string, description RenameDescription)
 	// StartBatch returns a tree whose renames of local files into a directory of delivered files only begin, and share their commits.
 	StartBatch(confined Tree) RenameBatch

@@ -21,7 +21,7 @@ import (
 
 // renamerCount goroutines rename the deliveries of a command. The kernel renames one at a time, but looks up their paths in parallel.
 const (
-	renamerCount    = 4
+	renamerCount    = 2
 	filesPerRenamer = 64
 )
 
@@ -36,8 +36,8 @@ func isRefusal(err error) bool {
 	}, func(target error) bool { return errors.Is(err, target) })
 }
 
-// applyOperations returns the refusal of each operation, and fails on any other error. It requires applyMutex.
-func (m *Mirror) applyOperations(index uint64, id serial, operations []*operation) (refusals []error, deliveryCount int64, err error) {
+// applyOperations returns the refusal of each operation, and fails on any other error. sources is that of a segment. It requires applyMutex.
+func (m *Mirror) applyOperations(index uint64, id serial, operations []*operation, sources map[serial]string) (refusals []error, deliveryCount int64, err error) {
 	if m.step.startedAt.IsZero() {
 		m.step.startedAt = time.Now()
 	}
@@ -55,7 +55,6 @@ func (m *Mirror) applyOperations(index uint64, id serial, operations []*operatio
 	if len(deliveries) == 0 {
 		return refusals, 0, nil
 	}
-	m.step.addDirectories(m.layout.getContentDirectory())
 	// An absent staged file counts as delivered, which a missing disk must not suggest.
 	_, err = m.fs.Stat(m.layout.getContentDirectory())
 	if err := cmp.Or(err, m.syncAncestors(destinations...)); err != nil {
@@ -69,7 +68,11 @@ func (m *Mirror) applyOperations(index uint64, id serial, operations []*operatio
 				if m.layout.findArea(o.name) != area {
 					tree = m.getTree(o.name)
 				}
-				if refusals[position] = m.applyDelivery(o, tree); !isRefusal(refusals[position]) {
+				stagedPath := sources[o.content]
+				if stagedPath == "" {
+					stagedPath = m.layout.locateContent(o.content, stagedSuffix)
+				}
+				if refusals[position] = m.applyDelivery(o, stagedPath, tree); !isRefusal(refusals[position]) {
 					err = cmp.Or(err, refusals[position])
 				}
 			}
@@ -294,8 +297,9 @@ func (m *Mirror) linkFile(s *step, sourcePath string, n name, mode fs.FileMode) 
 
 // applyDelivery renames the staged file of o. If that is absent, the rename has happened before a crash, and another
 // program may since have taken the file.
-func (m *Mirror) applyDelivery(o *operation, tree vfs.Tree) error {
-	stagedPath, path := m.layout.locateContent(o.content, stagedSuffix), m.layout.locate(o.name)
+func (m *Mirror) applyDelivery(o *operation, stagedPath string, tree vfs.Tree) error {
+	path := m.layout.locate(o.name)
+	m.step.addDirectories(filepath.Dir(stagedPath))
 	if o.mayReplace {
 		m.prepareChange(o.name, offsetReplaced)
 	} else {

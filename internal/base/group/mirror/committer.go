@@ -104,6 +104,7 @@ func (f *FS) runCommitter() {
 func (f *FS) finishBatch(batch []*submission, refusals []error, err error) {
 	if err != nil {
 		f.endTerm(err)
+		f.mirror.takeAllSources()
 	}
 	for _, s := range batch {
 		if count := len(s.operations); err != nil || count == 0 {
@@ -159,21 +160,17 @@ func (f *FS) proposeBatch(id serial, batch []*submission, intentOffset int64, pr
 	c := command{kind: commandInline, id: id, body: wire.AppendList(make([]byte, 0, countBytes(operations)), operations, appendOperation)}
 	err := f.checkTerm()
 	if err == nil && (len(c.body) > maxInlineBytes || slices.ContainsFunc(operations, func(o *operation) bool { return o.content != serial{} })) {
-		err, c = f.mirror.saveSegment(id, c.body, operations, true), describeSegment(id, c.body, operations)
+		err, c = f.mirror.saveOwnSegment(id, c.body, operations), describeSegment(id, c.body, operations)
 	}
 	<-previousProposed
 	if err = cmp.Or(err, f.checkTerm()); err != nil {
 		f.endTerm(err) // No later command may be committed without this one.
-		f.mirror.removeStaged(f.layout.listStaged(operations))
+		if c.kind == commandInline {
+			f.mirror.removeStaged(f.layout.listStaged(operations))
+		}
 		return func() ([]error, error) { return nil, err }
 	}
-	waitForCommand := f.proposeCommand(c, operations)
-	return func() ([]error, error) {
-		if c.kind == commandSegment {
-			_ = f.mirror.stageSegment(c) // It overlaps the commit, and the command's turn repeats it.
-		}
-		return waitForCommand()
-	}
+	return f.proposeCommand(c, operations)
 }
 
 // A waiter is the leader that has proposed a command.

@@ -1,13 +1,11 @@
 package mirror
 
 import (
-	"cmp"
 	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
 
-	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
 )
 
@@ -58,9 +56,7 @@ func (m *Mirror) syncAncestors(names ...name) error {
 			}
 		}
 	}
-	err := cmp.Or(concurrency.RunEach(vfs.MaxConcurrentSyncs, slices.Sorted(maps.Keys(parents)), func(path string) error {
-		return ignoreAbsent(m.fs.SyncDirectory(path))
-	})...)
+	err := syncDirectories(m.fs, slices.Collect(maps.Keys(parents)))
 	if err == nil && len(unsynced) > 0 {
 		m.directories.add(unsynced)
 	}

@@ -29,6 +29,8 @@ const (
 	maxImportBatchBytes = 32 << 20
 )
 
+var maxImportBatchCount = max(maxOpenFileCount/2, 1)
+
 var errLacksChanges = errors.New("its change log does not reach back far enough")
 
 // An importRun copies one export, and supplements it from others.
@@ -222,7 +224,7 @@ func (r *importRun) copyEntries(ctx context.Context, entries *response, isSelect
 		default:
 			batch, batchBytes = append(batch, e), batchBytes+e.sizeBytes-max(e.offset, 0)
 		}
-		if len(batch) >= 2*vfs.MaxConcurrentSyncs || batchBytes >= maxImportBatchBytes {
+		if len(batch) >= maxImportBatchCount || batchBytes >= maxImportBatchBytes {
 			startBatch()
 		}
 	}
@@ -297,6 +299,7 @@ func (r *importRun) copyFiles(ctx context.Context, entries []*entry) error {
 	encoded := wire.AppendList(wire.AppendUint64([]byte{requestExportedFiles}, r.exportID), requests, func(b []byte, request fileRequest) []byte {
 		return wire.AppendBytes(wire.AppendSize(wire.AppendBytes(b, request.name), request.offset), request.digest)
 	})
+	firstNumber := rand.Uint64() >> 1
 	files, received := make([]vfs.File, len(entries)), make([]receivedFile, len(entries))
 	err := r.useResponse(ctx, r.from, encoded, func(source *response) (err error) {
 		for index := 0; index < len(entries) && err == nil; index++ {
@@ -304,7 +307,7 @@ func (r *importRun) copyFiles(ctx context.Context, entries []*entry) error {
 			if isChecked {
 				observer = digest
 			}
-			received[index] = receivedFile{entry: entries[index], number: rand.Uint64()}
+			received[index] = receivedFile{entry: entries[index], number: firstNumber + uint64(index)}
 			files[index], err = r.receiveFile(source, observer, &received[index], requests[index].offset)
 			received[index].isRecorded = !isChecked || r.digests.contains(digest.Sum(nil))
 		}

@@ -3,6 +3,7 @@ package mirror
 import (
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"courier/internal/storage/vfs"
@@ -88,7 +89,7 @@ func (l *Layout) locate(n name) string {
 	return area.Path + string(n[len(area.Name):])
 }
 
-func (l *Layout) getContentDirectory() string { return filepath.Join(l.Directory, "content") }
+func (l *Layout) getContentDirectory() string { return l.Directory + "/content" }
 
 func (l *Layout) getChangeLogPath() string { return filepath.Join(l.Directory, "changes.log") }
 
@@ -97,7 +98,7 @@ const (
 	segmentSuffix = ".segment" // the operations of a command
 	blobSuffix    = ".blob"    // the bytes of a large file
 	stagedSuffix  = ".staged"  // a file that a command will rename into a content area
-	markerSuffix  = ".marker"  // an empty file, which says that a segment's staged files have been created
+	markerSuffix  = ".marker"  // says that a segment's staged files exist, and at the leader where
 	exportSuffix  = ".export"  // a file that a running export may need
 	importSuffix  = ".import"  // a file that an import will rename into a content area
 )
@@ -105,6 +106,29 @@ const (
 // placingSuffix follows the path of a state file while this package writes it.
 const placingSuffix = ".group" + vfs.TemporarySuffix
 
+// The kernel creates or renames one file of a directory at a time. Runs of staged and imported files therefore take turns in
+// subdirectories of the content directory.
+const (
+	shardCount     = 8
+	shardRunLength = 256
+)
+
+// listContentDirectories returns the content directory, and then its shards.
+func (l *Layout) listContentDirectories() []string {
+	paths := []string{l.getContentDirectory()}
+	for index := range uint64(shardCount) {
+		paths = append(paths, l.locateShard(index*shardRunLength))
+	}
+	return paths
+}
+
+func (l *Layout) locateShard(number uint64) string {
+	return l.getContentDirectory() + "/" + strconv.FormatUint(number/shardRunLength%shardCount, 10)
+}
+
 func (l *Layout) locateContent(id serial, suffix string) string {
+	if suffix == stagedSuffix || suffix == importSuffix {
+		return l.locateShard(id.number) + "/" + id.String() + suffix
+	}
 	return l.getContentDirectory() + "/" + id.String() + suffix
 }

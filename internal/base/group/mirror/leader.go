@@ -87,6 +87,7 @@ func (f *FS) GetLifetime() context.Context { return f.lifetime }
 func (f *FS) Close() {
 	f.commits.Wait()
 	f.endTerm(errors.New("its base has stopped"))
+	f.mirror.takeAllSources()
 }
 
 func (f *FS) checkTerm() error {

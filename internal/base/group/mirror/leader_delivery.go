@@ -66,7 +66,7 @@ func (b *renameBatch) beginRename(oldPath, newPath string, mayReplace bool) erro
 	return b.addDelivery(oldPath, newPath, mayReplace, true)
 }
 
-// addDelivery gives the source its staged name.
+// addDelivery gives the source its staged name, unless it is a described one.
 func (b *renameBatch) addDelivery(sourcePath, path string, mayReplace, isRename bool) error {
 	f, o := b.FS, &operation{kind: kindPut, name: b.findName(path), mayReplace: mayReplace}
 	if occupant, err := f.disk.Lstat(path); err == nil && (!mayReplace || occupant.IsDir()) {
@@ -92,7 +92,9 @@ func (b *renameBatch) addDelivery(sourcePath, path string, mayReplace, isRename 
 		copied, err = f.createBlob(sourcePath, o.sizeBytes, digest)
 		o.content, o.digest = copied.id, copied.digest
 	}
-	if stagedPath := f.layout.locateContent(o.content, stagedSuffix); err == nil && isRename {
+	if stagedPath := f.layout.locateContent(o.content, stagedSuffix); isRename && isDescribed {
+		o.sourcePath = f.resolvePath(sourcePath)
+	} else if err == nil && isRename {
 		err = f.disk.RenameNoReplace(sourcePath, stagedPath)
 	} else if err == nil {
 		err = f.mirror.linkOrCopy(sourcePath, stagedPath)

@@ -94,6 +94,7 @@ type Mirror struct {
 	directories durableDirectories
 	// unstagedFiles counts up to maxUnstagedCount.
 	unstagedFiles *semaphore.Weighted
+	stagingSlots  concurrency.Semaphore
 	// placeMutex is held while something may be set aside, so that it is not a directory which another goroutine has just made.
 	placeMutex sync.RWMutex
 
@@ -174,7 +175,7 @@ func ReadLoggedIndex(fileSystem vfs.FS, layout Layout) (uint64, error) {
 func Open(options Options) (*Mirror, error) {
 	m := &Mirror{
 		fs: options.FS, layout: &options.Layout, options: options, work: concurrency.NewSignal(), unstagedFiles: semaphore.NewWeighted(maxUnstagedCount),
-		step: newStep(), exports: map[uint64]*export{}, waiters: map[serial]waiter{},
+		stagingSlots: concurrency.NewSemaphore(stagingSlotCount), step: newStep(), exports: map[uint64]*export{}, waiters: map[serial]waiter{},
 	}
 	var err error
 	if m.changes, m.durable, err = openChangeLog(m.fs, m.layout); err != nil {
@@ -329,6 +330,15 @@ func (m *Mirror) applyCommand(ctx context.Context, pending []group.Command) erro
 	}
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
+	m.mutex.Lock()
+	s := m.contents.segments[c.id]
+	m.mutex.Unlock()
+	var sources map[serial]string
+	if s != nil {
+		if sources = s.sources; !s.isStaged.Load() { // The end of the term has removed its files, so the next call stages them.
+			return nil
+		}
+	}
 	if slices.ContainsFunc(operations, func(o *operation) bool { return m.step.touched.conflictsWith(m.layout, o) }) {
 		if err := m.finishStep(); err != nil {
 			return err
@@ -337,10 +347,28 @@ func (m *Mirror) applyCommand(ctx context.Context, pending []group.Command) erro
 	if m.options.OnApply != nil {
 		m.options.OnApply(index, false)
 	}
-	results, deliveryCount, err := m.applyOperations(index, c.id, operations)
+	results, deliveryCount, err := m.applyOperations(index, c.id, operations, sources)
 	if err != nil {
 		return fmt.Errorf("apply command %d of the base group: %w", index, err)
 	}
+	if m.markApplied(c, index, deliveryCount); len(sources) > 0 {
+		m.step.ownSegments = append(m.step.ownSegments, s)
+	}
+	if len(sources) > 0 && cmp.Or(results...) != nil { // The base may use a refused source's path again.
+		if err := m.finishStep(); err != nil {
+			return err
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if w, isAwaited := m.waiters[c.id]; isAwaited {
+		delete(m.waiters, c.id)
+		w.refusals <- results
+	}
+	return nil
+}
+
+func (m *Mirror) markApplied(c command, index uint64, deliveryCount int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.appliedCount, m.applied.index, m.applied.fileCount = m.appliedCount+1, index, m.applied.fileCount+deliveryCount
@@ -348,11 +376,6 @@ func (m *Mirror) applyCommand(ctx context.Context, pending []group.Command) erro
 		m.applied.last = c.id
 		m.contents.markApplied(c.id, index)
 	}
-	if w, isAwaited := m.waiters[c.id]; isAwaited {
-		delete(m.waiters, c.id)
-		w.refusals <- results
-	}
-	return nil
 }
 
 func (m *Mirror) lookAhead(ctx context.Context, later []group.Command) {

@@ -17,9 +17,11 @@ func (s serial) String() string {
 	return strconv.FormatUint(s.term, 10) + "-" + strconv.FormatUint(s.number, 10)
 }
 
-func (s serial) isAfter(other serial) bool {
-	return cmp.Or(cmp.Compare(s.term, other.term), cmp.Compare(s.number, other.number)) > 0
+func (s serial) compare(other serial) int {
+	return cmp.Or(cmp.Compare(s.term, other.term), cmp.Compare(s.number, other.number))
 }
+
+func (s serial) isAfter(other serial) bool { return s.compare(other) > 0 }
 
 func appendSerial(b []byte, s serial) []byte {
 	return wire.AppendUvarint(wire.AppendUvarint(b, s.term), s.number)
@@ -60,6 +62,8 @@ type operation struct {
 	content serial
 	// digest is the SHA-256 of the blob, or empty if data has the bytes.
 	digest, data []byte
+	// sourcePath, which is not encoded, is where the leader has left the staged file.
+	sourcePath string
 }
 
 func (o *operation) hasBlob() bool { return len(o.digest) > 0 }

@@ -33,14 +33,13 @@ func (r *importRun) loadPlaced() error {
 	if err != nil {
 		return err
 	}
-	entries, err := r.fs.ReadDir(r.layout.getContentDirectory())
+	paths, err := listContents(r.fs, r.layout)
 	var cancelled []placement
 	var remaining []receivedFile
-	for _, entry := range entries {
+	for _, fileName := range slices.Sorted(maps.Keys(paths)) {
 		var number uint64
-		if _, err := fmt.Sscanf(entry.Name(), "0-%d", &number); err == nil && strings.HasSuffix(entry.Name(), importSuffix) {
-			remaining = append(remaining, receivedFile{temporaryPath: r.layout.locateContent(serial{number: number}, importSuffix)})
-			if keys[number] != 0 {
+		if _, err := fmt.Sscanf(fileName, "0-%d", &number); err == nil && strings.HasSuffix(fileName, importSuffix) {
+			if remaining = append(remaining, receivedFile{temporaryPath: paths[fileName]}); keys[number] != 0 {
 				cancelled, keys[number] = append(cancelled, placement{number: number}), 0
 			}
 		}
@@ -53,18 +52,15 @@ func (r *importRun) loadPlaced() error {
 	for _, key := range keys {
 		r.wasImported[key] = true
 	}
+	r.takeAllSources()
 	r.listDelivered()
 	return nil
 }
 
 // listDelivered adds to wasImported the files that commands after the checkpoint have delivered.
 func (r *importRun) listDelivered() {
-	r.mutex.Lock()
-	segments := slices.Concat(slices.Collect(maps.Values(r.contents.pending)), r.contents.pinned)
-	r.mutex.Unlock()
-	last := r.getCheckpoint().last
-	for _, s := range segments {
-		if !s.id.isAfter(last) || !s.isStaged.Load() {
+	for _, s := range r.listUndurableSegments() {
+		if !s.isStaged.Load() {
 			continue
 		}
 		encoded, _ := r.readSegment(s.id) // The files of a damaged one are placed again.
@@ -121,12 +117,13 @@ func (r *importRun) removeTemporary(files ...receivedFile) {
 func (r *importRun) placeReceived(files []receivedFile) error {
 	var placements []placement
 	var names []name
+	var shards []string
 	for _, file := range files {
 		if names = append(names, file.name); r.layout.isContent(file.name) {
-			placements = append(placements, placement{file.number, file.computeKey()})
+			placements, shards = append(placements, placement{file.number, file.computeKey()}), append(shards, filepath.Dir(file.temporaryPath))
 		}
 	}
-	if err := cmp.Or(r.fs.SyncDirectory(r.layout.getContentDirectory()), r.syncAncestors(names...)); err != nil {
+	if err := cmp.Or(syncDirectories(r.fs, shards), r.syncAncestors(names...)); err != nil {
 		r.removeTemporary(files...)
 		return err
 	} else if err := r.changes.savePlacements(placements); err != nil {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -32,6 +31,8 @@ type segment struct {
 	index         uint64
 	sizeBytes     int64 // with the blobs
 	blobs, staged []serial
+	// sources has the paths of the staged files that the leader has left where they were. applyMutex guards it.
+	sources map[serial]string
 	// isStaged reports that the marker is durable, or that none is needed. hasStagedFiles precedes it.
 	isReceived, hasStagedFiles, isStaged atomic.Bool
 }
@@ -70,8 +71,8 @@ func (l *Layout) listStaged(operations []*operation) (ids []serial) {
 	return ids
 }
 
-func (m *Mirror) addSegment(id serial, sizeBytes int64, operations []*operation) *segment {
-	s := &segment{id: id, sizeBytes: sizeBytes, staged: m.layout.listStaged(operations)}
+func (m *Mirror) addSegment(id serial, sizeBytes int64, operations []*operation, sources map[serial]string) *segment {
+	s := &segment{id: id, sizeBytes: sizeBytes, sources: sources, staged: m.layout.listStaged(operations)}
 	s.isStaged.Store(len(s.staged) == 0)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -180,58 +181,73 @@ func (m *Mirror) loadContents() error {
 	m.contents = contentTable{
 		segments: map[serial]*segment{}, pending: map[serial]*segment{}, blobs: map[serial]vfs.File{}, unusedBlobs: map[serial]time.Time{}, holdCounts: map[serial]int{},
 	}
-	directory := m.layout.getContentDirectory()
-	if err := vfs.MkdirAllSynced(m.fs, directory, 0o700); err != nil {
-		return err
-	}
-	entries, err := m.fs.ReadDir(directory)
+	paths, err := listContents(m.fs, m.layout)
 	if err != nil {
 		return err
 	}
-	exists, isKept := map[string]bool{}, map[string]bool{}
-	for _, entry := range entries {
-		exists[entry.Name()] = true
-	}
-	for _, entry := range entries {
+	isKept := map[string]bool{}
+	for _, fileName := range slices.Sorted(maps.Keys(paths)) {
 		var id serial
-		if _, err := fmt.Sscanf(entry.Name(), "%d-%d", &id.term, &id.number); err != nil || entry.Name() != id.String()+segmentSuffix || !id.isAfter(m.durable.last) {
+		if _, err := fmt.Sscanf(fileName, "%d-%d", &id.term, &id.number); err != nil || fileName != id.String()+segmentSuffix || !id.isAfter(m.durable.last) {
 			continue
 		}
 		encoded, _ := m.readSegment(id) // The command's turn finds the damage.
 		operations, _ := m.layout.decodeOperations(encoded)
-		isMarked := exists[id.String()+markerSuffix]
-		isKept[entry.Name()], isKept[id.String()+markerSuffix] = true, true
+		sources, isMarked, err := m.readMarker(id)
+		if err != nil {
+			return err
+		}
+		isKept[fileName], isKept[id.String()+markerSuffix] = true, isMarked
 		for _, o := range operations {
 			isKept[o.content.String()+blobSuffix], isKept[o.content.String()+stagedSuffix] = true, isMarked
 		}
 		s := m.addSegment(id, int64(len(encoded)), slices.DeleteFunc(operations, func(o *operation) bool {
-			return !isMarked && o.hasBlob() && !exists[o.content.String()+blobSuffix]
-		}))
+			return !isMarked && o.hasBlob() && paths[o.content.String()+blobSuffix] == ""
+		}), sources)
 		s.isReceived.Store(isMarked)
 		s.isStaged.Store(isMarked)
+		if err := m.takeSources(s); err != nil {
+			return err
+		}
 	}
-	if err := m.fs.SyncDirectory(directory); err != nil { // A killed process may not have synced a marker.
+	if err := m.fs.SyncDirectory(m.layout.getContentDirectory()); err != nil { // A killed process may not have synced a marker.
 		return err
 	}
-	for _, entry := range entries {
-		if isPlanned := m.durable.need != needsNoCopy && strings.HasSuffix(entry.Name(), importSuffix); !isKept[entry.Name()] && !isPlanned {
-			err = cmp.Or(err, vfs.RemoveIfExists(m.fs, filepath.Join(directory, entry.Name())))
+	for _, fileName := range slices.Sorted(maps.Keys(paths)) {
+		if isPlanned := m.durable.need != needsNoCopy && strings.HasSuffix(fileName, importSuffix); !isKept[fileName] && !isPlanned {
+			err = cmp.Or(err, vfs.RemoveIfExists(m.fs, paths[fileName]))
 		}
 	}
 	return err
 }
 
-// removeContents durably empties the content directory.
+// listContents creates the content directories, and returns the paths of their files by name.
+func listContents(fileSystem vfs.FS, layout *Layout) (map[string]string, error) {
+	paths := map[string]string{}
+	for _, directory := range layout.listContentDirectories() {
+		entries, err := fileSystem.ReadDir(directory)
+		if isAbsent(err) {
+			err = vfs.MkdirAllSynced(fileSystem, directory, 0o700)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if !entry.IsDir() {
+				paths[entry.Name()] = directory + "/" + entry.Name()
+			}
+		}
+	}
+	return paths, fileSystem.SyncDirectory(layout.Directory) // A killed process may have created one.
+}
+
+// removeContents durably empties the content directories.
 func removeContents(fileSystem vfs.FS, layout *Layout) error {
-	directory := layout.getContentDirectory()
-	if err := vfs.MkdirAllSynced(fileSystem, directory, 0o700); err != nil {
-		return err
+	paths, err := listContents(fileSystem, layout)
+	for _, path := range slices.Sorted(maps.Values(paths)) {
+		err = cmp.Or(err, fileSystem.Remove(path))
 	}
-	entries, err := fileSystem.ReadDir(directory)
-	for _, entry := range entries {
-		err = cmp.Or(err, fileSystem.Remove(filepath.Join(directory, entry.Name())))
-	}
-	return cmp.Or(err, fileSystem.SyncDirectory(directory))
+	return cmp.Or(err, syncDirectories(fileSystem, layout.listContentDirectories()))
 }
 
 // Release reports that every member has the commands up to completeIndex, and that the log has dropped those up to droppedIndex.

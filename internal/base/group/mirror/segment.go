@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 
@@ -24,12 +25,14 @@ import (
 const (
 	// stagerCount goroutines fetch the blobs of a segment, or create its staged files.
 	stagerCount = 4
+	// stagingSlotCount lets one set of files be written while another is synced.
+	stagingSlotCount = 2
 	// maxUnstagedCount files are confirmed ahead of their staging. A new leader must stage them before it serves.
 	maxUnstagedCount = 16 << 10
 )
 
-// filesPerStager open files share their fsyncs.
-var filesPerStager = min(vfs.GetDescriptorShare(128), 256)
+// maxOpenFileCount files share a sync.
+var maxOpenFileCount = min(vfs.GetDescriptorShare(64), 4096)
 
 func describeSegment(id serial, encoded []byte, operations []*operation) command {
 	return command{commandSegment, id, int64(len(encoded)), countBlobBytes(operations), wire.AppendUint64(nil, xxhash.Sum64(encoded))}
@@ -154,7 +157,9 @@ func (m *Mirror) receiveSegment(ctx context.Context, c command, rank peerRank) e
 		if err := m.fetchSegmentBlobs(ctx, operations, rank); err != nil {
 			return err
 		}
-		return m.saveSegment(c.id, encoded, operations, false)
+		err = m.saveContent(c.id, segmentSuffix, encoded)
+		m.addSegment(c.id, int64(len(encoded)), operations, nil).isReceived.Store(err == nil) // After an error it is still released.
+		return err
 	})
 }
 
@@ -169,7 +174,7 @@ func (m *Mirror) fetchSegmentBlobs(ctx context.Context, operations []*operation,
 			blobs = append(blobs, o)
 		}
 	}
-	for run := range slices.Chunk(blobs, min(max(len(blobs)/stagerCount, 1), filesPerStager)) {
+	for run := range slices.Chunk(blobs, min(max(len(blobs)/stagerCount, 1), max(maxOpenFileCount/stagerCount, 1))) {
 		tasks = append(tasks, func() error { return m.fetchBlobs(ctx, run, rank) })
 	}
 	return runStagers(tasks)
@@ -179,10 +184,9 @@ func runStagers(tasks []func() error) error {
 	return cmp.Or(concurrency.RunEach(stagerCount, tasks, func(task func() error) error { return task() })...)
 }
 
-// saveSegment makes the member receive a segment whose blobs are synced. hasStagedFiles reports that those are synced too.
-// It writes in place, which keeps any confirmed bytes, and the command's checksum shows whether a crash has torn the others.
-func (m *Mirror) saveSegment(id serial, encoded []byte, operations []*operation, hasStagedFiles bool) error {
-	file, err := m.fs.OpenFile(m.layout.locateContent(id, segmentSuffix), os.O_RDWR|os.O_CREATE, 0o600)
+// saveContent writes a segment or a marker in place, which keeps any confirmed bytes. A checksum shows whether a crash has torn it.
+func (m *Mirror) saveContent(id serial, suffix string, encoded []byte) error {
+	file, err := m.fs.OpenFile(m.layout.locateContent(id, suffix), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -192,10 +196,19 @@ func (m *Mirror) saveSegment(id serial, encoded []byte, operations []*operation,
 	if err == nil {
 		err = runConcurrently(file.Sync, func() error { return m.fs.SyncDirectory(m.layout.getContentDirectory()) })
 	}
-	err = errors.Join(err, file.Close())
-	s := m.addSegment(id, int64(len(encoded)), operations) // also after an error, so that it is released
-	s.hasStagedFiles.Store(hasStagedFiles && err == nil)
-	s.isReceived.Store(err == nil)
+	return errors.Join(err, file.Close())
+}
+
+// saveOwnSegment makes the leader receive and stage a segment, whose blobs and staged files are synced.
+func (m *Mirror) saveOwnSegment(id serial, encoded []byte, operations []*operation) error {
+	var sources map[serial]string
+	err := runConcurrently(func() error { return m.saveContent(id, segmentSuffix, encoded) }, func() (err error) {
+		sources, err = m.saveMarker(id, operations)
+		return err
+	})
+	s := m.addSegment(id, int64(len(encoded)), operations, sources)
+	s.isReceived.Store(true) // After an error it is never proposed.
+	s.isStaged.Store(true)
 	return err
 }
 
@@ -218,10 +231,7 @@ func (m *Mirror) stageSegment(c command) error {
 			}
 			s.hasStagedFiles.Store(true)
 		}
-		marker, err := m.fs.OpenFile(m.layout.locateContent(c.id, markerSuffix), os.O_RDWR|os.O_CREATE, 0o600)
-		if err == nil {
-			err = cmp.Or(marker.Close(), m.fs.SyncDirectory(m.layout.getContentDirectory()))
-		}
+		err := m.saveContent(c.id, markerSuffix, nil)
 		s.isStaged.Store(err == nil)
 		return err
 	})
@@ -229,28 +239,39 @@ func (m *Mirror) stageSegment(c command) error {
 
 // createStagedFiles returns once the files and their names are durable.
 func (m *Mirror) createStagedFiles(operations []*operation) error {
-	var tasks []func() error
 	deliveries := slices.DeleteFunc(slices.Clone(operations), func(o *operation) bool { return !m.layout.isDelivery(o) })
-	for run := range slices.Chunk(deliveries, filesPerStager) {
-		tasks = append(tasks, func() error { return m.stageFiles(run) })
+	shards := map[string]bool{}
+	for _, o := range deliveries {
+		shards[m.layout.locateShard(o.content.number)] = true
 	}
-	if err := runStagers(tasks); err != nil {
-		return err
-	}
-	return m.fs.SyncDirectory(m.layout.getContentDirectory())
-}
-
-// stageFiles writes all files before it syncs any, so that they share the commits of the file system's journal.
-func (m *Mirror) stageFiles(operations []*operation) (err error) {
-	files := make([]vfs.File, len(operations))
-	for index := 0; index < len(operations) && err == nil; index++ {
-		o := operations[index]
-		if path := m.layout.locateContent(o.content, stagedSuffix); o.hasBlob() {
-			files[index], err = m.stageBlob(o, path)
-		} else {
-			files[index], err = m.writeFile(path, bytes.NewReader(o.data), int64(len(o.data)), o.mode, o.modTime)
+	for part := range slices.Chunk(deliveries, maxOpenFileCount) {
+		if err := m.stageFiles(part); err != nil {
+			return err
 		}
 	}
+	return syncDirectories(m.fs, slices.Collect(maps.Keys(shards)))
+}
+
+// stageFiles writes all files before it syncs any.
+func (m *Mirror) stageFiles(operations []*operation) error {
+	m.stagingSlots.Acquire()
+	defer m.stagingSlots.Release()
+	files := make([]vfs.File, len(operations))
+	var tasks []func() error
+	for start := 0; start < len(operations); start += shardRunLength {
+		tasks = append(tasks, func() (err error) {
+			for index := start; index < min(start+shardRunLength, len(operations)) && err == nil; index++ {
+				o := operations[index]
+				if path := m.layout.locateContent(o.content, stagedSuffix); o.hasBlob() {
+					files[index], err = m.stageBlob(o, path)
+				} else {
+					files[index], err = m.writeFile(path, bytes.NewReader(o.data), int64(len(o.data)), o.mode, o.modTime)
+				}
+			}
+			return err
+		})
+	}
+	err := runStagers(tasks)
 	return cmp.Or(syncAndClose(files), err)
 }
 

@@ -25,7 +25,9 @@ type step struct {
 	index   uint64
 	command serial
 	touched touchSet
-	files   map[name]vfs.File
+	// ownSegments have sources, which they need until the checkpoint.
+	ownSegments []*segment
+	files       map[name]vfs.File
 
 	mutex       sync.Mutex // guards the fields below while deliveries are applied concurrently
 	directories map[string]bool
@@ -76,6 +78,12 @@ func runConcurrently(tasks ...func() error) error {
 	return cmp.Or(concurrency.RunEach(vfs.MaxConcurrentSyncs, tasks, func(task func() error) error { return task() })...)
 }
 
+// syncDirectories ignores one that is absent. paths may repeat.
+func syncDirectories(fileSystem vfs.FS, paths []string) error {
+	paths = slices.Compact(slices.Sorted(slices.Values(paths)))
+	return cmp.Or(concurrency.RunEach(vfs.MaxConcurrentSyncs, paths, func(path string) error { return ignoreAbsent(fileSystem.SyncDirectory(path)) })...)
+}
+
 func isAbsent(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }
@@ -112,6 +120,9 @@ func (m *Mirror) finishStep() error {
 		err = fmt.Errorf("make the commands of the base group durable: %w", err)
 		m.resetStep(err) // After a failed fsync, the bytes must be written again.
 		return err
+	}
+	for _, s := range m.step.ownSegments {
+		s.sources = nil
 	}
 	m.step.closeFiles()
 	m.step = newStep()
