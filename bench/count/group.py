@@ -7,7 +7,8 @@ acks        the time to the ack of one small file under load, with a healthy, a 
 catch-up    a new member copies large or small files while deliveries continue, unlimited and at 1 Gbit/s
 
 It needs root, and runs in a network namespace of its own. TMPDIR has the members, and /dev/shm the stations. SCALE, 1 by
-default, multiplies the numbers of files.
+default, multiplies the numbers of files. DISK_GB=4 gives each member an ext4 image of its own, so that they share no journal
+and no lock of the kernel.
 """
 
 import os
@@ -25,7 +26,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 if "COURIER_IN_NAMESPACE" not in os.environ:
-    os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], os.environ | {"COURIER_IN_NAMESPACE": "1"})
+    os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv], os.environ | {"COURIER_IN_NAMESPACE": "1"})
 
 from scale_harness import BINARY, NODES, WORK_DIRECTORY, Node, allocate_port, measure_seconds, print_figures, wait_until, write_files
 
@@ -39,6 +40,25 @@ def run_program(command: str) -> None:
     subprocess.run(command.split(), check=True)
 
 
+def create_disk(name: str) -> None:
+    """Makes the node directory of name a link into a new file system."""
+    if size_gb := os.environ.get("DISK_GB"):
+        mount_point = WORK_DIRECTORY / f"{name}.disk"
+        mount_point.mkdir()
+        run_program(f"truncate -s {size_gb}G {mount_point}.image")
+        run_program(f"mkfs.ext4 -q -i 8192 -E lazy_itable_init=0,lazy_journal_init=0 {mount_point}.image")
+        device = subprocess.check_output(["losetup", "--find", "--show", "--direct-io=on", f"{mount_point}.image"], text=True).strip()
+        run_program(f"mount {device} {mount_point}")
+        run_program(f"losetup --detach {device}")  # It lasts until the unmount.
+        (mount_point / "node").mkdir()
+        (WORK_DIRECTORY / name).symlink_to(mount_point / "node")
+
+
+def unmount_disks() -> None:
+    for mount_point in WORK_DIRECTORY.glob("*.disk"):
+        run_program(f"umount --lazy {mount_point}")
+
+
 class Member(Node):
     """Runs as a user of its own, so that a routing rule can cut it off."""
 
@@ -47,7 +67,7 @@ class Member(Node):
         self.address, self.user_id = f"127.0.0.1:{allocate_port()}", FIRST_USER_ID + index
 
     def start(self) -> None:
-        run_program(f"chown -R {self.user_id} {self.directory}")
+        run_program(f"chown -R {self.user_id} {self.directory.resolve()}")
         with open(self.log_path, "a") as log:
             command = [WORK_DIRECTORY / "courier", "run", "-d", self.directory, "--no-discovery", "--listen", self.address, "--status-listen", ""]
             self.process = subprocess.Popen(command, stderr=log, user=self.user_id)
@@ -63,6 +83,7 @@ class Member(Node):
 
 class Base:
     def __init__(self, member_count: int, has_log: bool = True) -> None:
+        create_disk("base")
         self.members = [Member("base", 0)]
         self.members[0].start()
         for _ in range(member_count - 1):
@@ -74,6 +95,7 @@ class Base:
 
     def add_member(self) -> Member:
         name = f"member-{len(self.members)}"
+        create_disk(name)
         self.members[0].run_command("group", "add", WORK_DIRECTORY / name, "--fleet", WORK_DIRECTORY / "fleet", "--name", name, "--address", f"127.0.0.1:{allocate_port()}")
         self.members.append(Member(name, len(self.members)))
         return self.members[-1]
@@ -99,6 +121,7 @@ def remove_nodes() -> None:
     for node in NODES:
         node.stop_daemon()
     NODES.clear()
+    unmount_disks()
     subprocess.run(["rm", "-rf", *(path for path in [*WORK_DIRECTORY.iterdir(), *MEMORY_DIRECTORY.iterdir()] if path.name != "courier")], check=True)
 
 
@@ -242,7 +265,9 @@ def measure_catch_up() -> None:
         deliver_backlog(station, base.wait_for_leader())
         base.wait_for_leader()
         os.sync()
-        copy_seconds = measure_seconds(lambda: (run_program(f"cp -a --reflink=never {base.members[0].directory}/delivered {WORK_DIRECTORY}/copy"), os.sync()))
+        create_disk("copy")
+        copy_seconds = measure_seconds(lambda: run_program(f"cp -a --reflink=never {base.members[0].directory}/delivered {WORK_DIRECTORY}/copy"))
+        copy_seconds += measure_seconds(lambda: run_program(f"sync -f {WORK_DIRECTORY}/copy/"))
         if rate:
             run_program(f"tc qdisc add dev lo root tbf rate {rate} burst 512kb latency 20ms")
         member, probe_count, start = base.add_member(), 0, time.monotonic()
@@ -267,6 +292,7 @@ def main() -> None:
     try:
         {"throughput": measure_throughput, "failover": measure_failover, "acks": measure_acks, "catch-up": measure_catch_up}[sys.argv[2]]()
     finally:
+        unmount_disks()
         shutil.rmtree(MEMORY_DIRECTORY)
 
 

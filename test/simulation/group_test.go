@@ -135,19 +135,29 @@ func (g *baseGroup) ensureLeader() *process {
 
 func (g *baseGroup) describeMembers() (description string) {
 	for _, m := range g.members {
-		if p := m.process; p != nil {
-			status, _ := api.GroupStatusEndpoint.Call(p.lifetime, api.NewInProcessClient(m.Name, p), api.Empty{}) // It is empty after an error.
-			description += fmt.Sprintf("\n%+v", status)
-		}
+		status, err := m.getGroupStatus()
+		description += fmt.Sprintf("\n%+v %v", status, err)
 	}
 	return description
 }
 
+// isCaughtUp asks every member, because the leader may not have noticed a fault yet.
 func (g *baseGroup) isCaughtUp() bool {
-	p := g.ensureLeader()
-	status, err := api.GroupStatusEndpoint.Call(p.lifetime, api.NewInProcessClient(g.base.Name, p), api.Empty{})
-	return err == nil && len(status.Members) == len(g.members) &&
-		!slices.ContainsFunc(status.Members, func(m api.GroupMember) bool { return !m.IsVoter || !m.IsCaughtUp || m.LagCommands > 0 })
+	g.ensureLeader()
+	return !slices.ContainsFunc(g.members, func(m *machine) bool {
+		status, err := m.getGroupStatus()
+		return err != nil || len(status.Members) != len(g.members) ||
+			slices.ContainsFunc(status.Members, func(listed api.GroupMember) bool {
+				return !listed.IsVoter || !listed.IsCaughtUp || m == g.base && listed.LagCommands > 0
+			})
+	})
+}
+
+func (m *machine) getGroupStatus() (api.Group, error) {
+	if m.process == nil {
+		return api.Group{}, api.ErrNotRunning
+	}
+	return api.GroupStatusEndpoint.Call(m.process.lifetime, api.NewInProcessClient(m.Name, m.process), api.Empty{})
 }
 
 func (g *baseGroup) waitUntilCaughtUp() {

@@ -209,9 +209,10 @@ func (g *baseGroup) compareMembers() {
 				g.requireSuccess(fmt.Errorf("member %s still keeps %s", m.memberKey.Name, path))
 			}
 		})
-		// A copy of a tree cannot tell an older version from a user's file, and nor can a leader whose uplink has taken that version.
+		// A member cannot tell an older version from a user's file in a copy of its tree, or if the leader's was taken first.
+		mayConfuse := g.hasCopiedDisk || g.hasFeature(featureUplink) || g.hasFeature(featureMovingHook) && m.tree.hasCopied
 		walkFiles(m.disk, setAsideDirectory, func(path string, _ fs.FileInfo) {
-			if g.history.IncrementCount("group: files set aside"); !g.hasCopiedDisk && !g.hasFeature(featureUplink) {
+			if g.history.IncrementCount("group: files set aside"); !mayConfuse {
 				g.requireSuccess(fmt.Errorf("member %s has set %s aside", m.memberKey.Name, path))
 			}
 		})
