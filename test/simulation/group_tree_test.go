@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,6 +28,7 @@ const setAsideDirectory = "/archive/set-aside"
 // repeated a delivery under another index would show the rules a second appearance.
 type groupDelivery struct {
 	number, commandIndex uint64
+	key                  appearanceKey // of its first appearance
 	// recordedPaths are those at which the rules have seen it.
 	recordedPaths map[string]bool
 	isTaken       bool // by the uplink of any member
@@ -98,7 +101,9 @@ func (p *process) ObserveCommand(index uint64, isCopy bool) {
 	if p.isKilled.Load() {
 		return
 	}
-	m.recordTreeIfChanged()
+	if m.recordTreeIfChanged(); m.tree.isCopy && !isCopy {
+		m.identifyUnchangedFiles()
+	}
 	m.tree.commandIndex, m.tree.isCopy, m.tree.hasCopied = index, isCopy, m.tree.hasCopied || isCopy
 }
 
@@ -146,19 +151,40 @@ func (m *machine) recordTree() {
 	}
 }
 
+// findCopied returns the delivery that a copy up to commandIndex has with key, or nil.
+func (g *baseGroup) findCopied(key appearanceKey, commandIndex uint64) *groupDelivery {
+	for _, earlier := range slices.Backward(g.byKey[key]) {
+		if earlier.appearedIndex <= commandIndex {
+			return earlier.groupDelivery
+		}
+	}
+	return nil
+}
+
+// identifyUnchangedFiles follows a copy, which keeps a file if a later delivery has the same bytes and time.
+func (m *machine) identifyUnchangedFiles() {
+	t := m.tree
+	for path, inode := range t.inodes {
+		if d := t.byInode[inode]; d != nil && strings.HasPrefix(path, outputDirectory) {
+			t.byInode[inode] = cmp.Or(m.trial.group.findCopied(d.key, t.commandIndex), d)
+		}
+	}
+	for path, inode := range t.inodes {
+		t.shown[deliveryPath{t.byInode[inode], path}] = inode
+	}
+}
+
 func (m *machine) identifyDelivery(path string, key appearanceKey, inode uint64) *groupDelivery {
 	t, g := m.tree, m.trial.group
 	if d := t.byInode[inode]; d != nil {
 		return d
 	}
-	for _, earlier := range slices.Backward(g.byKey[key]) {
-		if t.isCopy && earlier.appearedIndex <= t.commandIndex {
-			return earlier.groupDelivery
-		}
+	if d := g.findCopied(key, t.commandIndex); d != nil && t.isCopy {
+		return d
 	}
 	placement := commandPath{t.commandIndex, path}
 	if g.byCommand[placement] == nil {
-		g.byCommand[placement] = &groupDelivery{number: uint64(len(g.byCommand) + 1), commandIndex: t.commandIndex, recordedPaths: map[string]bool{}}
+		g.byCommand[placement] = &groupDelivery{number: uint64(len(g.byCommand) + 1), commandIndex: t.commandIndex, key: key, recordedPaths: map[string]bool{}}
 	}
 	return g.byCommand[placement]
 }
@@ -185,6 +211,20 @@ func (m *machine) takeFile(path string, inode uint64) {
 		d.isTaken, m.tree.isTaken[d] = true, true
 		m.trial.trace.addEvent("member %s has an uplink", m.memberKey.Name)
 		m.trial.archive.removeFile(m.disk, path)
+	}
+}
+
+// noteHookRun lets the member lack what its hook has removed, if the term ends before the group must have saved that.
+func (p *process) noteHookRun(path string) {
+	m, startedAt := p.machine, time.Now()
+	m.trial.archive.observeDeliveries()
+	tree := m.tree
+	if d := tree.byInode[tree.inodes[path]]; d != nil && m.trial.hasFeature(featureMovingHook) {
+		context.AfterFunc(cmp.Or(p.contacts.ctx, p.lifetime), func() {
+			if time.Since(startedAt) < maxFaultTime {
+				d.isTaken, tree.isTaken[d] = true, true
+			}
+		})
 	}
 }
 

@@ -125,6 +125,9 @@ func (p *process) RunHook(_ context.Context, _ []string, variables map[string]st
 	if end := p.machine.trial.hookFailsUntil.Load(); end != nil && time.Now().Before(*end) {
 		return syscall.EHOSTDOWN
 	}
+	if p.machine.memberKey != nil {
+		p.noteHookRun(variables["COURIER_DESTINATION"])
+	}
 	p.machine.trial.archive.runDeliveryHook(p.machine.disk, variables)
 	return nil
 }
