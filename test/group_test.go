@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -245,6 +246,37 @@ func TestGroupRestartsFromOneMemberAfterALostQuorum(t *testing.T) {
 	}
 }
 
+func TestFiveMembersSurviveTwoDeathsAndTwoNewDisks(t *testing.T) {
+	g := newBaseGroup(t)
+	g.growGroup()
+	for _, name := range []string{"fourth", "fifth"} {
+		g.addresses[name] = clitest.NewFixedAddress(t)
+		g.members = append(g.members, g.startMember(g.AddMember(g.Base, name)))
+	}
+	g.station.Stop()
+	g.station.Configure(func(settings *config.Config) { settings.Peers = slices.Collect(maps.Values(g.addresses)) }).Start()
+	leader := clitest.WaitForGroup(t, g.members...)
+	lost, survivors := []*clitest.Node{leader, g.listOthers(leader)[0]}, g.listOthers(leader)[1:]
+	g.sendFiles(100)
+	for _, member := range lost {
+		member.Kill()
+	}
+	g.sendFiles(10)
+	g.checkMembers(survivors...)
+	for _, member := range lost {
+		g.replaceDisk(member)
+	}
+	g.checkMembers(g.members...)
+}
+
+func (g *baseGroup) replaceDisk(member *clitest.Node) {
+	for _, name := range []string{"store", "delivered", "delivery-log", "staging", "versions", "group"} {
+		requireSuccess(g.t, os.RemoveAll(filepath.Join(member.Directory, name)))
+	}
+	member.MustRun("init", "store")
+	g.startMember(member)
+}
+
 func TestMembersAreReplacedOneAtATime(t *testing.T) {
 	g := newBaseGroup(t)
 	leader := g.growGroup()
@@ -253,12 +285,8 @@ func TestMembersAreReplacedOneAtATime(t *testing.T) {
 
 	wiped := g.listOthers(leader)[0]
 	wiped.Stop()
-	for _, name := range []string{"store", "delivered", "delivery-log", "staging", "versions", "group"} {
-		requireSuccess(t, os.RemoveAll(filepath.Join(wiped.Directory, name)))
-	}
 	g.sendFiles(20)
-	wiped.MustRun("init", "store")
-	g.startMember(wiped)
+	g.replaceDisk(wiped)
 	g.checkMembers(g.members...)
 
 	leader = clitest.WaitForGroup(t, g.members...)
