@@ -314,10 +314,10 @@ func (m *Mirror) applyDelivery(o *operation, stagedPath string, tree vfs.Tree) e
 		return ignoreAbsent(err)
 	}
 	if occupant, err := m.fs.Lstat(path); err == nil && occupant.Mode().IsRegular() && occupant.Size() == o.offset && o.other != "" && !o.mayReplace {
-		m.prepareChange(o.other, offsetCreated)
-		if err := m.placeFile(m.step, path, o.other, o.mode, false); err != nil && !isRefusal(err) {
+		if err := m.copyName(&operation{kind: kindRename, name: o.other, other: o.name}); err != nil && !isRefusal(err) {
 			return err
 		}
+		m.recordName(o.name, offsetReplaced)
 	}
 	err = m.placeFile(m.step, stagedPath, o.name, o.mode, o.mayReplace)
 	if !isRefusal(err) {

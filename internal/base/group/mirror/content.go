@@ -87,9 +87,21 @@ func (m *Mirror) verifyContent(ctx context.Context, description []byte) error {
 	return nil
 }
 
-// syncAndClose skips nil.
+// minBarrierCount files take longer with an fsync each than with one sync of their file system.
+const minBarrierCount = 64
+
+// syncAndClose skips nil. The files are on one file system.
 func syncAndClose(files []vfs.File) error {
 	files = slices.DeleteFunc(slices.Clone(files), func(file vfs.File) bool { return file == nil })
+	if len(files) >= minBarrierCount {
+		if barrier, err := vfs.StartBarrier(files); err == nil {
+			err = cmp.Or(barrier.Finish()...)
+			for _, file := range files {
+				err = cmp.Or(err, file.Close())
+			}
+			return err
+		}
+	}
 	for _, file := range files {
 		_ = file.StartWriteback(0, 0) // The fsync reports any error.
 	}

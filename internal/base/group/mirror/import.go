@@ -156,7 +156,7 @@ func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex u
 			err = cmp.Or(err, run.removeUnlisted(name(area.Name)))
 		}
 	}
-	if err := cmp.Or(err, run.changed.syncAll(m.fs)); err != nil {
+	if err := cmp.Or(err, ctx.Err(), run.changed.syncAll(m.fs)); err != nil {
 		return err
 	}
 	m.applyMutex.Lock()
@@ -205,6 +205,10 @@ func (r *importRun) copyEntries(ctx context.Context, entries *response, isSelect
 		if e, err = r.layout.decodeEntry(record); err != nil {
 			break
 		}
+		// The files of a batch share a sync, and an area outside the content may have other disks mounted in it.
+		if len(batch) > 0 && batch[0].name.getParent() != e.name.getParent() && (!r.layout.isContent(batch[0].name) || !r.layout.isContent(e.name)) {
+			startBatch()
+		}
 		if needsDigests && r.layout.isContent(e.name) {
 			startBatch()
 			copies.Wait()
@@ -228,7 +232,7 @@ func (r *importRun) copyEntries(ctx context.Context, entries *response, isSelect
 			startBatch()
 		}
 	}
-	if err == nil && entries.err == nil {
+	if err = cmp.Or(err, ctx.Err()); err == nil && entries.err == nil {
 		startBatch()
 	}
 	if err := cmp.Or(importers.Wait(), err, entries.err); err != nil {

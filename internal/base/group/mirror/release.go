@@ -204,6 +204,7 @@ func (m *Mirror) loadContents() error {
 		s := m.addSegment(id, int64(len(encoded)), slices.DeleteFunc(operations, func(o *operation) bool {
 			return !isMarked && o.hasBlob() && paths[o.content.String()+blobSuffix] == ""
 		}), sources)
+		s.staged = slices.AppendSeq(s.staged, maps.Keys(sources)) // A torn segment lists none.
 		s.isReceived.Store(isMarked)
 		s.isStaged.Store(isMarked)
 		if err := m.takeSources(s); err != nil {

@@ -24,7 +24,8 @@ func (m *Mirror) saveMarker(id serial, operations []*operation) (sources map[ser
 	for _, o := range operations {
 		if o.sourcePath != "" {
 			encoded, sources[o.content] = wire.AppendBytes(appendSerial(encoded, o.content), o.sourcePath), o.sourcePath
-			directories[filepath.Dir(o.sourcePath)] = true
+			directory := filepath.Dir(o.sourcePath) // It may be a new subdirectory.
+			directories[directory], directories[filepath.Dir(directory)] = true, true
 		} else if m.layout.isDelivery(o) {
 			directories[m.layout.locateShard(o.content.number)] = true
 		}

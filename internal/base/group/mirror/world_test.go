@@ -53,7 +53,9 @@ type machine struct {
 	disk *vfs.Memory
 	// operationsUntilPowerLoss counts down while it is positive.
 	operationsUntilPowerLoss atomic.Int64
-	run                      atomic.Pointer[run] // nil while the machine is off
+	// beforeMutation, unless nil, is read at a start.
+	beforeMutation func(r *run, op vfs.Op, path string)
+	run            atomic.Pointer[run] // nil while the machine is off
 }
 
 type run struct {
@@ -117,8 +119,11 @@ func (m *machine) start() {
 	}
 	r := &run{}
 	r.lifetime, r.stop = context.WithCancel(context.Background())
-	remainingCount := m.operationsUntilPowerLoss.Swap(0)
-	disk := vfs.Inject(m.disk, func(op vfs.Op, _ string) error {
+	remainingCount, beforeMutation := m.operationsUntilPowerLoss.Swap(0), m.beforeMutation
+	disk := vfs.Inject(m.disk, func(op vfs.Op, path string) error {
+		if beforeMutation != nil && op.IsMutation() {
+			beforeMutation(r, op, path)
+		}
 		if runtime.Gosched(); op.IsMutation() && m.operationsUntilPowerLoss.Add(-1) == 0 {
 			r.isKilled.Store(true)
 			r.stop()
