@@ -17,6 +17,7 @@ import (
 	"courier/internal/identity"
 	"courier/internal/scheduler/bundling"
 	"courier/internal/storage/vfs"
+	"courier/test/promises/rules"
 )
 
 // A process is one call of [daemon.Run], for which it implements [daemon.Host]. Goroutines cannot be
@@ -108,7 +109,12 @@ func (p *process) waitUntilReady() bool {
 
 func (p *process) GetIdentity() *identity.Identity { return p.machine.Identity }
 
-func (p *process) Listen(handle contactHandler) daemon.Network { return network{p, handle} }
+func (p *process) Listen(handle contactHandler) daemon.Network {
+	if p.machine.memberKey != nil {
+		p.machine.trial.recordEvent(rules.TermEvent{})
+	}
+	return network{p, handle}
+}
 
 func (p *process) ServeAPI(ctx context.Context, handler http.Handler) error {
 	p.api.serveCalls(ctx, handler)
