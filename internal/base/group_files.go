@@ -41,8 +41,8 @@ func BuildGroupFiles(directory string, settings config.Config) (member.Files, er
 	return files, err
 }
 
-// DiscardStaging removes the pieces that a former leader has staged. The relays still have them.
-func DiscardStaging(fileSystem vfs.FS, directory string, settings config.Config) error {
+// DiscardStaging removes the pieces that a former leader has staged, except for keptPaths. The relays still have them.
+func DiscardStaging(fileSystem vfs.FS, directory string, settings config.Config, keptPaths map[string]bool) error {
 	layout := BuildLayout(directory, settings)
 	entries, err := fileSystem.ReadDir(layout.GetStagingDirectory())
 	if len(entries) == 0 || errors.Is(err, fs.ErrNotExist) {
@@ -57,7 +57,9 @@ func DiscardStaging(fileSystem vfs.FS, directory string, settings config.Config)
 		paths = append(paths, filepath.Join(layout.GetStagingDirectory(), entry.Name()))
 	}
 	for _, path := range paths {
-		err = cmp.Or(err, vfs.RemoveIfExists(fileSystem, path))
+		if !keptPaths[path] {
+			err = cmp.Or(err, vfs.RemoveIfExists(fileSystem, path))
+		}
 	}
 	return err
 }

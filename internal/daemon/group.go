@@ -27,6 +27,7 @@ import (
 
 const (
 	listenRetryInterval = time.Second
+	discardInterval     = time.Second
 	rebindInterval      = 10 * time.Millisecond
 	rebindTimeout       = 10 * time.Second
 	// memberChangeTimeout limits the wait for a majority that has caught up.
@@ -224,8 +225,18 @@ func (g *groupMember) followUntilTerm(ctx context.Context) (*mirror.FS, error) {
 		if g.WaitForOtherLeader(ctx) != nil {
 			return
 		}
-		if err := base.DiscardStaging(d.FS, d.Directory, d.Config); err != nil {
-			d.Logger.Warn("cannot remove the pieces that this member has staged", "error", err)
+		for ctx.Err() == nil {
+			keptPaths := g.ListSources()
+			if err := base.DiscardStaging(d.FS, g.files.NodeDirectory, d.Config, keptPaths); err != nil {
+				d.Logger.Warn("cannot remove the pieces that this member has staged", "error", err)
+			}
+			if len(keptPaths) == 0 {
+				return
+			}
+			select {
+			case <-ctx.Done():
+			case <-time.After(discardInterval):
+			}
 		}
 	})
 	return g.WaitForTerm(ctx)

@@ -3,7 +3,7 @@ package vfs
 import "crypto/sha256"
 
 // Replicated is the [FS] of the leader of a base group. A change in one of its replicated directories takes effect on any
-// member only once a majority has it durably, and every change fails once the leader has lost its term. A write becomes
+// member only once a majority has it durably, and every change of a name fails once the leader has lost its term. A write becomes
 // visible to other handles at Sync or Close, and a link between delivered files at SyncDirectory. Concurrent changes share their round trips.
 type Replicated interface {
 	FS

@@ -182,6 +182,9 @@ func (m *Member) WaitForOtherLeader(ctx context.Context) error {
 	return m.waitUntil(ctx, func() bool { return m.view.Leader != 0 && m.view.Leader != m.id })
 }
 
+// ListSources is [mirror.Mirror.ListSources].
+func (m *Member) ListSources() map[string]bool { return m.mirror.ListSources() }
+
 // SetContactAddress tells the followers that the base runs here and accepts contacts at address, or no longer does.
 func (m *Member) SetContactAddress(address string) {
 	m.mutex.Lock()

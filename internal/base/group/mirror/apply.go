@@ -68,11 +68,7 @@ func (m *Mirror) applyOperations(index uint64, id serial, operations []*operatio
 				if m.layout.findArea(o.name) != area {
 					tree = m.getTree(o.name)
 				}
-				stagedPath := sources[o.content]
-				if stagedPath == "" {
-					stagedPath = m.layout.locateContent(o.content, stagedSuffix)
-				}
-				if refusals[position] = m.applyDelivery(o, stagedPath, tree); !isRefusal(refusals[position]) {
+				if refusals[position] = m.applyDelivery(o, m.layout.locateStaged(o, sources), tree); !isRefusal(refusals[position]) {
 					err = cmp.Or(err, refusals[position])
 				}
 			}

@@ -104,7 +104,6 @@ func (f *FS) runCommitter() {
 func (f *FS) finishBatch(batch []*submission, refusals []error, err error) {
 	if err != nil {
 		f.endTerm(err)
-		f.mirror.takeAllSources()
 	}
 	for _, s := range batch {
 		if count := len(s.operations); err != nil || count == 0 {

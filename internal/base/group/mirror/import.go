@@ -167,6 +167,9 @@ func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex u
 	if err := m.changes.compact(imported.checkpoint, imported.changeRecords...); err != nil {
 		return err
 	}
+	if err := m.removeSources(imported.last); err != nil {
+		m.options.Logger.Warn("cannot remove the files that this member has staged", "error", err)
+	}
 	m.setCheckpoint(imported.checkpoint)
 	m.options.Logger.Info("this member has copied the files of another", "bytes", run.totalBytes.Load(), "duration_ms", time.Since(startTime).Milliseconds())
 	return nil

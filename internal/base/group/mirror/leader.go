@@ -87,7 +87,6 @@ func (f *FS) GetLifetime() context.Context { return f.lifetime }
 func (f *FS) Close() {
 	f.commits.Wait()
 	f.endTerm(errors.New("its base has stopped"))
-	f.mirror.takeAllSources()
 }
 
 func (f *FS) checkTerm() error {
@@ -270,7 +269,9 @@ func (t tree) Link(oldPath, newPath string) error {
 
 func (t tree) Remove(path string) error {
 	n := t.findName(path)
-	if n == "" {
+	if err := t.checkTerm(); err != nil { // It may be the source of a command that will yet be committed.
+		return err
+	} else if n == "" {
 		t.forgetSource(path)
 		t.detachHandles(path)
 		return t.local.Remove(path)
@@ -299,7 +300,8 @@ func (t tree) RenameNoReplace(oldPath, newPath string) error {
 
 func (t tree) renameFile(oldPath, newPath string, mayReplace bool) (err error) {
 	source, n := t.findName(oldPath), t.findName(newPath)
-	switch {
+	switch err = t.checkTerm(); {
+	case err != nil:
 	case source == "" && n == "":
 		t.forgetSource(newPath)
 		if err = t.syncDeferred(oldPath); err == nil {

@@ -48,6 +48,8 @@ func (f *FS) OpenFile(path string, flag int, mode fs.FileMode) (vfs.File, error)
 	n := f.findName(path)
 	if flag&(os.O_WRONLY|os.O_RDWR|os.O_CREATE) == 0 {
 		return f.disk.OpenFile(path, flag, mode)
+	} else if err := f.checkTerm(); err != nil {
+		return nil, err
 	} else if n == "" && !f.isFutureState(path) {
 		return f.disk.OpenFile(path, flag, mode)
 	}

@@ -330,15 +330,7 @@ func (m *Mirror) applyCommand(ctx context.Context, pending []group.Command) erro
 	}
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
-	m.mutex.Lock()
-	s := m.contents.segments[c.id]
-	m.mutex.Unlock()
-	var sources map[serial]string
-	if s != nil {
-		if sources = s.sources; !s.isStaged.Load() { // The end of the term has removed its files, so the next call stages them.
-			return nil
-		}
-	}
+	sources := m.getSources(c.id)
 	if slices.ContainsFunc(operations, func(o *operation) bool { return m.step.touched.conflictsWith(m.layout, o) }) {
 		if err := m.finishStep(); err != nil {
 			return err
@@ -351,9 +343,7 @@ func (m *Mirror) applyCommand(ctx context.Context, pending []group.Command) erro
 	if err != nil {
 		return fmt.Errorf("apply command %d of the base group: %w", index, err)
 	}
-	if m.markApplied(c, index, deliveryCount); len(sources) > 0 {
-		m.step.ownSegments = append(m.step.ownSegments, s)
-	}
+	m.markApplied(c, index, deliveryCount)
 	if len(sources) > 0 && cmp.Or(results...) != nil { // The base may use a refused source's path again.
 		if err := m.finishStep(); err != nil {
 			return err

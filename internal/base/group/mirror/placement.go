@@ -52,7 +52,6 @@ func (r *importRun) loadPlaced() error {
 	for _, key := range keys {
 		r.wasImported[key] = true
 	}
-	r.takeAllSources()
 	r.listDelivered()
 	return nil
 }
@@ -66,7 +65,7 @@ func (r *importRun) listDelivered() {
 		encoded, _ := r.readSegment(s.id) // The files of a damaged one are placed again.
 		operations, _ := r.layout.decodeOperations(encoded)
 		for _, o := range operations {
-			if _, err := r.fs.Lstat(r.layout.locateContent(o.content, stagedSuffix)); r.layout.isDelivery(o) && isAbsent(err) {
+			if _, err := r.fs.Lstat(r.layout.locateStaged(o, r.getSources(s.id))); r.layout.isDelivery(o) && isAbsent(err) {
 				r.wasImported[(&entry{name: o.name, command: s.id}).computeKey()] = true
 				r.changed.addDirectories(filepath.Dir(r.layout.locate(o.name)))
 			}

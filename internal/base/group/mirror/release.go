@@ -31,7 +31,7 @@ type segment struct {
 	index         uint64
 	sizeBytes     int64 // with the blobs
 	blobs, staged []serial
-	// sources has the paths of the staged files that the leader has left where they were. applyMutex guards it.
+	// sources has the paths of the staged files that the leader has left where they were. It is nil after the checkpoint.
 	sources map[serial]string
 	// isStaged reports that the marker is durable, or that none is needed. hasStagedFiles precedes it.
 	isReceived, hasStagedFiles, isStaged atomic.Bool
@@ -204,12 +204,8 @@ func (m *Mirror) loadContents() error {
 		s := m.addSegment(id, int64(len(encoded)), slices.DeleteFunc(operations, func(o *operation) bool {
 			return !isMarked && o.hasBlob() && paths[o.content.String()+blobSuffix] == ""
 		}), sources)
-		s.staged = slices.AppendSeq(s.staged, maps.Keys(sources)) // A torn segment lists none.
 		s.isReceived.Store(isMarked)
 		s.isStaged.Store(isMarked)
-		if err := m.takeSources(s); err != nil {
-			return err
-		}
 	}
 	if err := m.fs.SyncDirectory(m.layout.getContentDirectory()); err != nil { // A killed process may not have synced a marker.
 		return err

@@ -13,8 +13,8 @@ import (
 )
 
 // Renames are what limits the delivery of small files, so the leader leaves a described file where the base has staged it, and
-// names that source in the segment's marker. The sources get their staged names only when the term ends or after a crash,
-// before the base can remove them.
+// names that source in the segment's marker. Once the term has ended the base can change no local file, and the next
+// one starts only after every earlier command has been applied.
 
 // saveMarker makes the leader's staged files durable, and says where they are. It follows no fsync of theirs, because the
 // command is not proposed before it has returned.
@@ -60,46 +60,45 @@ func (m *Mirror) readMarker(id serial) (sources map[serial]string, isMarked bool
 	return sources, true, nil
 }
 
-// takeSources gives the remaining sources of s their staged names. If that fails, as on a full disk, it removes them, and the
-// segment is staged again. It requires applyMutex.
-func (m *Mirror) takeSources(s *segment) (err error) {
-	if len(s.sources) == 0 {
-		return nil
-	}
-	ids := slices.SortedFunc(maps.Keys(s.sources), serial.compare)
-	var directories []string
-	for _, id := range ids {
-		if err == nil {
-			err = ignoreAbsent(m.fs.Rename(s.sources[id], m.layout.locateContent(id, stagedSuffix)))
+// ListSources returns the local files that a command of an earlier term may yet deliver, and their directories.
+func (m *Mirror) ListSources() map[string]bool {
+	paths := map[string]bool{}
+	for _, s := range m.listUndurableSegments() {
+		for _, path := range m.getSources(s.id) {
+			paths[path], paths[filepath.Dir(path)] = true, true
 		}
-		directories = append(directories, filepath.Dir(s.sources[id]), m.layout.locateShard(id.number))
 	}
-	markerPath, sources := m.layout.locateContent(s.id, markerSuffix), s.sources
-	if s.sources, err = nil, cmp.Or(err, syncDirectories(m.fs, directories)); err == nil {
-		err = vfs.WriteFileAtomic(m.fs, markerPath, nil, 0o600)
+	return paths
+}
+
+func (m *Mirror) getSources(id serial) map[serial]string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if s := m.contents.segments[id]; s != nil {
+		return s.sources
 	}
-	if err == nil {
-		return nil
+	return nil
+}
+
+// locateStaged returns the path of the staged file of o, which is in a segment with sources.
+func (l *Layout) locateStaged(o *operation, sources map[serial]string) string {
+	if path, isSource := sources[o.content]; isSource {
+		return path
 	}
-	s.isStaged.Store(false)
-	err = cmp.Or(vfs.RemoveIfExists(m.fs, markerPath), m.fs.SyncDirectory(m.layout.getContentDirectory()))
-	for _, id := range ids {
-		if err == nil {
-			err = vfs.RemoveIfExists(m.fs, sources[id])
+	return l.locateContent(o.content, stagedSuffix)
+}
+
+// removeSources removes those of the commands up to last, which an import has overtaken. The next base would deliver them again.
+func (m *Mirror) removeSources(last serial) (err error) {
+	var directories []string
+	for _, s := range m.listUndurableSegments() {
+		for _, path := range slices.Sorted(maps.Values(m.getSources(s.id))) {
+			if !s.id.isAfter(last) {
+				err, directories = cmp.Or(err, vfs.RemoveIfExists(m.fs, path)), append(directories, filepath.Dir(path))
+			}
 		}
 	}
 	return cmp.Or(err, syncDirectories(m.fs, directories))
-}
-
-// takeAllSources follows the end of a term. Only the commands after the checkpoint can be applied again.
-func (m *Mirror) takeAllSources() {
-	m.applyMutex.Lock()
-	defer m.applyMutex.Unlock()
-	for _, s := range m.listUndurableSegments() {
-		if err := m.takeSources(s); err != nil {
-			m.options.Logger.Warn("cannot keep the files of a command", "command", s.id, "error", err)
-		}
-	}
 }
 
 // listUndurableSegments returns those of the commands after the checkpoint, in their order.

@@ -23,7 +23,9 @@ func TestLeaderGetsItsOwnFileAfterAPowerLoss(t *testing.T) {
 			w.leader.cutPower(rand.New(rand.NewPCG(uint64(count), 0)))
 			w.leader.operationsUntilPowerLoss.Store(0)
 			w.leader.start()
-			requireSuccess(t, vfs.RemoveIfExists(w.leader.disk, source)) // as a follower does
+			if !w.leader.run.Load().ListSources()[source] { // as a follower does
+				requireSuccess(t, vfs.RemoveIfExists(w.leader.disk, source))
+			}
 			if w.getLastIndex() > lastIndex {
 				requireSuccess(t, stageFile(expected, path, []byte("samples")))
 			}

@@ -25,9 +25,7 @@ type step struct {
 	index   uint64
 	command serial
 	touched touchSet
-	// ownSegments have sources, which they need until the checkpoint.
-	ownSegments []*segment
-	files       map[name]vfs.File
+	files   map[name]vfs.File
 
 	mutex       sync.Mutex // guards the fields below while deliveries are applied concurrently
 	directories map[string]bool
@@ -121,9 +119,6 @@ func (m *Mirror) finishStep() error {
 		m.resetStep(err) // After a failed fsync, the bytes must be written again.
 		return err
 	}
-	for _, s := range m.step.ownSegments {
-		s.sources = nil
-	}
 	m.step.closeFiles()
 	m.step = newStep()
 	if floorIndex, isDue := m.changes.planFloor(applied, completeIndex); isDue {
@@ -144,6 +139,13 @@ func (m *Mirror) setCheckpoint(c checkpoint) {
 	}
 	for len(m.queue) > 0 && m.queue[0].Index <= c.index {
 		m.queue = m.queue[1:]
+	}
+	for _, s := range slices.Backward(m.contents.pinned) {
+		if s.index <= m.durable.index {
+			break
+		} else if s.index <= c.index {
+			s.sources = nil
+		}
 	}
 	m.durable, m.applied, m.appliedCount, m.copiedCount, m.err = c, c, 0, 0, nil
 }
