@@ -287,3 +287,32 @@ func TestLateAckOfAnOlderVersionWithTheSameBytesKeepsItsTime(t *testing.T) {
 		t.Errorf("ModTime = %v, expected %v", entry.ModTime, older.ModTime)
 	}
 }
+
+func TestDuplicateIsArchivedWithACopyThatTheEarlierBaseHasArchived(t *testing.T) {
+	for _, isStatementLate := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			x, original := newMemoryFixture(t), newSource(1, "a", 10)
+			repeat, state := newSource(2, "a", 0, copyContentOf(original)), newAnsweredState(3, collectIDs(original))
+			x.failHook()
+			x.sendFiles(original)
+			x.removeOutput() // as the hook of the earlier base did
+			earlier := custody.Archival{HasHook: true, IsRequired: true, Archived: collectIDs(original)}
+			if !isStatementLate {
+				state.archival = earlier
+			}
+			x.restoreBase(state, testExport{rows: []*sourceFile{repeat}}, x.recordUploads(new([]string)))
+			x.sendFiles(repeat)
+			synctest.Wait()
+			x.expectOutcome(repeat, history.Duplicate)
+			if isStatementLate {
+				state = newAnsweredState(3, collectIDs(original, repeat))
+				state.archival = earlier
+				x.restartStore(state.install, x.recordUploads(new([]string)))
+				synctest.Wait()
+			}
+			if !x.store.deliveries.ListUploaded().Contains(repeat.ID) {
+				t.Errorf("the duplicate is not archived (late statement: %t)", isStatementLate)
+			}
+		})
+	}
+}

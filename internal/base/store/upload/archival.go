@@ -2,6 +2,7 @@ package upload
 
 import (
 	"errors"
+	"slices"
 
 	"courier/internal/base/store/idfile"
 	"courier/internal/base/store/tree"
@@ -101,15 +102,20 @@ func (a *archivalProgress) adoptEarlierResult(entry *history.Entry) (isAdopted b
 	return true, nil
 }
 
+// containsAny reports whether this base or an earlier one has archived one of entries.
+func (a *archivalProgress) containsAny(entries []*history.Entry) bool {
+	earlier := a.notifier.options.Restore.GetArchival().Archived
+	return slices.ContainsFunc(entries, func(entry *history.Entry) bool { return a.archived.Contains(entry.ID) || earlier.Contains(entry.ID) })
+}
+
 // recordResult archives entry if isUploaded, together with its duplicates, its earlier copies and the files that those repeat.
 // A duplicate gets the result of the file that has its content.
 func (a *archivalProgress) recordResult(entry *history.Entry, isUploaded bool) (err error) {
 	var copies []*history.Entry
 	a.notifier.withoutLock(func() { copies, err = a.notifier.history.ListCopies(entry.ContentKey()) }) // No other run has this path.
 	var ids, repeatedIDs []manifest.FileID
-	isArchived, isExempt := isUploaded, false
+	isArchived, isExempt := isUploaded || entry.Outcome == history.Duplicate && a.containsAny(copies), false
 	for _, other := range copies {
-		isArchived = isArchived || a.archived.Contains(other.ID) && entry.Outcome == history.Duplicate
 		isExempt = isExempt || a.exempt.Contains(other.ID)
 		isEarlierCopy := entry.Outcome == history.Delivered && other.Version < entry.Version
 		if other.ID == entry.ID || other.Outcome == history.Duplicate || isEarlierCopy {

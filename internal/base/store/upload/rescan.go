@@ -5,6 +5,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
@@ -56,10 +57,15 @@ func (n *Notifier) rescanSkipped() {
 	}
 }
 
-// canArchive reports whether the base has the skipped file id intact. After an error, the next pass asks again.
+// canArchive reports whether another run can archive the skipped file id. After an error, the next pass asks again.
 func (n *Notifier) canArchive(id manifest.FileID) bool {
 	entry, _ := n.history.GetEntry(id)
-	if entry == nil || !n.deliveries.HasFile(entry) || n.archival.archived.Contains(id) { // A duplicate is archived with its original.
+	if entry == nil || n.archival.archived.Contains(id) {
+		return false
+	} else if entry.Outcome == history.Duplicate { // It is archived with its original, perhaps by an earlier base.
+		copies, _ := n.history.ListCopies(entry.ContentKey())
+		return n.archival.containsAny(copies)
+	} else if !n.deliveries.HasFile(entry) {
 		return false
 	}
 	location := n.deliveries.LocateFile(entry)
