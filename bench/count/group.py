@@ -4,7 +4,7 @@
 throughput  a single base, a group of one and a group of three receive a station's backlog; RATE=1gbit limits the leader's network
 failover    seconds from the leader's death, pause or partition to the next delivery, under load
 acks        the time to the ack of one small file under load, with a healthy, a dead and a slow follower
-catch-up    a new member copies large or small files while deliveries continue, unlimited and at 1 Gbit/s
+catch-up    a new member copies large or small files while deliveries continue; RATE limits its network
 
 It needs root, and runs in a network namespace of its own. TMPDIR has the members, and /dev/shm the stations. SCALE, 1 by
 default, multiplies the numbers of files. DISK_GB=4 gives each member an ext4 image of its own, so that they share no journal
@@ -202,8 +202,8 @@ def send_probe(station: Node) -> str:
 def measure_failover() -> None:
     run_program("ip rule add priority 100 lookup local")
     run_program("ip rule del priority 0")
-    for fault in "death", "pause", "partition":
-        base, durations = Base(3), []
+    for fault in os.environ.get("FAULTS", "death pause partition").split():
+        base, durations = Base(int(os.environ.get("MEMBER_COUNT", 3))), []
         probe = base.add_station("probe")
         with apply_load(base):
             for _ in range(int(os.environ.get("FAULT_COUNT", 5))):
@@ -258,8 +258,8 @@ def measure_acks() -> None:
 
 
 def measure_catch_up() -> None:
-    for workload, rate in ("250MB", ""), ("250MB", "1gbit"), ("1.5MB", ""), ("1kB", ""):
-        base = Base(2)
+    for workload in os.environ.get("WORKLOADS", "250MB 1.5MB 1kB").split():
+        base, rate = Base(2), os.environ.get("RATE", "")
         station, probe = base.add_station("station", is_connected=False), base.add_station("probe")
         file_count, total_bytes = send_backlog(station, workload)
         deliver_backlog(station, base.wait_for_leader())

@@ -103,7 +103,7 @@ func (m *Mirror) serveExport(ctx context.Context, d *wire.Decoder, w *responseWr
 	ctx, abort := context.WithCancel(ctx)
 	defer abort()
 	e := &export{Mirror: m, id: rand.Uint64(), need: need, abort: abort, preserved: map[name]map[string]*preservedName{}}
-	for end := time.Now().Add(maxExportDelay); m.GetProgress().DurableIndex < minIndex && time.Now().Before(end) && ctx.Err() == nil; {
+	for end := time.Now().Add(maxExportDelay); m.getAppliedIndex() < minIndex && time.Now().Before(end) && ctx.Err() == nil; {
 		time.Sleep(checkpointInterval / 10)
 	}
 	c, err := e.start(minIndex)

@@ -25,11 +25,11 @@ import (
 
 // An import has importerCount requests under way, each for a batch of files that share their fsyncs.
 const (
-	importerCount       = 4
+	importerCount       = 8
 	maxImportBatchBytes = 32 << 20
 )
 
-var maxImportBatchCount = max(maxOpenFileCount/2, 1)
+var maxImportBatchCount = max(maxOpenFileCount/4, 1)
 
 var errLacksChanges = errors.New("its change log does not reach back far enough")
 

@@ -191,6 +191,12 @@ func (m *Mirror) saveNeed(need copyNeed, attemptedIndex uint64) error {
 	return nil
 }
 
+func (m *Mirror) getAppliedIndex() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.applied.index
+}
+
 func (m *Mirror) getCheckpoint() checkpoint {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
