@@ -26,6 +26,7 @@ func (comparisonMessage) requiresVersion3() {}
 
 // buildHello returns the first message.
 func (c *Contact) buildHello(s *node.State) helloMessage {
+	s.Scheduler.PublishHoldings() // After a start, they tell which stations a relay carries.
 	if c.options.Version == Version2 {
 		return helloMessage{s.Clock.Read(), custody.AppendSummary(nil, s.Ledger.Summarize())}
 	}
@@ -46,6 +47,11 @@ func (c *Contact) decodeHello(hello helloMessage) (err error) {
 		c.announceWithholding()
 	}
 	return err
+}
+
+// notePrefixes subscribes the peer to the acks that free its cut pieces, which no holdings show.
+func (c *Contact) notePrefixes(m capacityMessage) {
+	c.node.WithState(func(*node.State) { c.peerSummary.AddPrefixes(m.Prefixes) })
 }
 
 func (c *Contact) handleComparison(m comparisonMessage) (err error) {

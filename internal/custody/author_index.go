@@ -20,7 +20,13 @@ type authorIndex struct {
 	// enrolled has the nodes that have a certificate but no hint, unless they are known to be stations.
 	enrolled []fleet.NodeID
 	// maxClaimBytes is the largest claim so far, and unlimited after a split.
-	maxClaimBytes int64
+	maxClaimBytes         int64
+	certifiedStationCount int
+	isLargeFleet          bool
+}
+
+func (x *authorIndex) noteFleetSize() {
+	x.isLargeFleet = x.isLargeFleet || max(len(x.byStation), x.certifiedStationCount) > maxMediumFleetCount
 }
 
 func (x *authorIndex) noteClaims(claims *Claims) {
@@ -54,6 +60,7 @@ func (l *Ledger) indexStation(a *author, station fleet.NodeID) {
 	if l.index.byStation[station] = setMembership(l.index.byStation[station], a, isMember); len(l.index.byStation[station]) == 0 {
 		delete(l.index.byStation, station)
 	}
+	l.index.noteFleetSize()
 }
 
 // indexProfile is called for a new author, and after its profile has replaced previous. Either profile may be nil.
@@ -129,49 +136,68 @@ func (l *Ledger) visitScope(peer *Summary, visit func(topic)) {
 			visit(topic{kind: kind, node: record.subject})
 		}
 	}
-	for _, node := range slices.Concat(l.fleetWideNodes, []fleet.NodeID{x.sender, x.receiver}, l.index.enrolled) {
+	certified := slices.Concat(l.fleetWideNodes, []fleet.NodeID{x.sender, x.receiver})
+	if x.unassigned != nil {
+		certified = append(certified, l.index.enrolled...)
+	}
+	for _, node := range certified {
 		visit(topic{kind: KindCertificate, node: node})
 	}
-	visitReports := func(a *author) {
-		if a != nil {
-			visit(topic{kind: KindCertificate, node: a.id})
-			if a.findFeed(0) != nil {
-				visit(topic{node: a.id})
-			}
-		}
-	}
 	for _, a := range slices.Concat(l.index.unassigned, l.listWidelyRelevant(x.direction)) {
-		visitReports(a)
+		visitReports(a, visit)
 	}
 	visited := map[*author]bool{}
 	for station, kind := range x.compared {
-		visitReports(l.authorByID[station])
-		if kind&sectionStationFacts != 0 {
-			for _, kind := range stationFactKinds {
-				visit(topic{kind: kind, node: station})
-			}
-		}
-		if kind&(sectionStationFiles|sectionStationRelays) == 0 {
-			continue
-		}
-		for _, a := range l.index.byStation[station] {
-			if !visited[a] {
-				visited[a] = true
-				visitReports(a)
-			}
-			if a.findFeed(station) != nil {
-				visit(topic{node: a.id, station: station})
-			}
-		}
+		l.visitStationScope(section{kind, station}, visited, visit)
 	}
 	for id := range peer.authors {
 		if a := l.authorByID[id]; !visited[a] {
-			visitReports(a)
+			visitReports(a, visit)
 		}
 	}
+	l.visitPartyFeeds(x, visit)
+}
+
+// visitPartyFeeds calls visit with the feeds of the two nodes of a contact.
+func (l *Ledger) visitPartyFeeds(x *exchange, visit func(topic)) {
 	for _, a := range []*author{l.self, l.authorByID[x.receiver]} {
 		for index := 0; a != nil && index < len(a.feeds); index++ {
 			visit(topic{node: a.id, station: a.feeds[index].station})
+		}
+	}
+}
+
+// visitStationScope calls visit with the topics of a section about a station. It skips the reports of the relays in visited, and adds to that.
+func (l *Ledger) visitStationScope(s section, visited map[*author]bool, visit func(topic)) {
+	visitReports(l.authorByID[s.subject], visit)
+	if s.kind&sectionStationFacts != 0 {
+		for _, kind := range stationFactKinds {
+			if len(l.listFactsAbout(kind, s.subject)) > 0 {
+				visit(topic{kind: kind, node: s.subject})
+			}
+		}
+	}
+	if s.kind&(sectionStationFiles|sectionStationRelays) == 0 {
+		return
+	}
+	for _, a := range l.index.byStation[s.subject] {
+		f := a.findFeed(s.subject)
+		if f != nil {
+			visit(topic{node: a.id, station: s.subject})
+		}
+		if (f != nil || s.kind&sectionStationRoute != 0) && !visited[a] {
+			visited[a] = true
+			visitReports(a, visit)
+		}
+	}
+}
+
+// visitReports calls visit with the certificates and the reports of a, which may be nil.
+func visitReports(a *author, visit func(topic)) {
+	if a != nil {
+		visit(topic{kind: KindCertificate, node: a.id})
+		if a.reports != nil {
+			visit(topic{node: a.id})
 		}
 	}
 }

@@ -69,6 +69,8 @@ type feedListing struct {
 	isRefused bool
 	counters  counterSet
 	head      *feedHead
+	// profileTime is that of the profile in a feed of reports, or 0 if it is not stated.
+	profileTime fleet.Time
 }
 
 // feedHead is the highest counter of a feed, and the digest of all.
@@ -77,6 +79,7 @@ type feedHead struct{ counter, digest uint64 }
 const (
 	listingHasHead = 1 << iota
 	listingIsRefused
+	listingHasProfileTime
 )
 
 func (f feedListing) appendTo(b []byte) []byte {
@@ -85,15 +88,26 @@ func (f feedListing) appendTo(b []byte) []byte {
 	if f.isRefused {
 		flags = listingIsRefused
 	}
-	if f.head == nil {
-		return appendCounterSet(append(b, flags), f.counters)
+	if f.head != nil {
+		flags |= listingHasHead
 	}
-	return wire.AppendUint64(wire.AppendUvarint(append(b, flags|listingHasHead), f.head.counter), f.head.digest)
+	if f.profileTime == 0 {
+		b = append(b, flags)
+	} else {
+		b = wire.AppendVarint(append(b, flags|listingHasProfileTime), f.profileTime)
+	}
+	if f.head == nil {
+		return appendCounterSet(b, f.counters)
+	}
+	return wire.AppendUint64(wire.AppendUvarint(b, f.head.counter), f.head.digest)
 }
 
 func readFeedListing(d *wire.Decoder) feedListing {
 	f := feedListing{author: readNodeID(d), incarnation: readIncarnation(d), station: readNodeID(d)}
-	flags := d.ReadBounded(listingHasHead | listingIsRefused)
+	flags := d.ReadBounded(listingHasHead | listingIsRefused | listingHasProfileTime)
+	if flags&listingHasProfileTime != 0 {
+		f.profileTime = fleet.Time(d.ReadVarint())
+	}
 	if f.isRefused = flags&listingIsRefused != 0; flags&listingHasHead != 0 {
 		f.head = &feedHead{d.ReadUvarint(), d.ReadUint64()}
 	} else {
@@ -158,6 +172,9 @@ func (w *answerWriter) addFeed(item sectionItem, listsCounters bool) {
 	listed := feedListing{author: a.id, incarnation: a.incarnation, station: f.station, isRefused: f.station != 0 && w.ledger.isRefusing(a)}
 	if w.isListed[item] || len(f.entries) == 0 && !listed.isRefused || len(w.facts)+len(w.feeds) >= w.maxBytes {
 		return
+	}
+	if f.station == 0 && a.hasRole(fleet.RoleRelay) && w.ledger.IsLargeFleet() {
+		listed.profileTime = a.profile.Time
 	}
 	if w.isListed[item] = true; listsCounters {
 		// A range takes at most 18 bytes, so the answer fits a frame.

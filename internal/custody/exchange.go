@@ -13,19 +13,23 @@ import (
 
 // exchange is the part of a [Summary] that questions and answers build.
 type exchange struct {
-	ledger        *Ledger
-	direction     // from this node to the peer
-	senderRole    fleet.Role
-	receiverEpoch fleet.Epoch
+	ledger            *Ledger
+	direction         // from this node to the peer
+	senderRole        fleet.Role
+	receiverEpoch     fleet.Epoch
+	isReceiverGateway bool
+	// carriedStations has at least the stations of which the peer has pieces and which it does not serve.
+	carriedStations map[fleet.NodeID]bool
 	scope
 
 	queuedSections          []section
 	queuedFeeds             []topic
 	asked                   *askedQuestion // nil unless an answer is due
 	isReady, hasPeerProfile bool
-	// answeredFeeds and differingKinds wait for the next listing. The latter are sections of sectionAllStations.
-	answeredFeeds  []topic
-	differingKinds []Kind
+	// answeredSections, answeredFeeds and differingKinds wait for the next listing. The latter are sections of sectionAllStations.
+	answeredSections []section
+	answeredFeeds    []topic
+	differingKinds   []Kind
 	// answeredBytes sums this node's answers to the peer's questions.
 	answeredBytes int
 }
@@ -48,7 +52,8 @@ type askedItem struct {
 // AppendHello appends what this node states at the start of a contact with peer: its stations, its run, and the
 // run and the catalogue that it knows of peer, by which that detects a restore.
 func (l *Ledger) AppendHello(b []byte, peer fleet.NodeID) []byte {
-	b = appendIncarnation(wire.AppendList(b, l.listOwnStations(), wire.AppendUint32), l.self.incarnation)
+	b = wire.AppendList(wire.AppendList(b, l.listOwnStations(), wire.AppendUint32), l.listCarriedStations(), wire.AppendUint32)
+	b = appendIncarnation(wire.AppendBool(b, l.IsLargeFleet()), l.self.incarnation)
 	a := l.authorByID[peer]
 	if b = wire.AppendBool(b, a != nil); a == nil {
 		return b
@@ -66,7 +71,7 @@ func (l *Ledger) AppendHello(b []byte, peer fleet.NodeID) []byte {
 func (l *Ledger) BeginExchange(role fleet.Role, peer fleet.NodeID, peerRole fleet.Role, peerKind string, hello []byte) (*Summary, error) {
 	d, s := wire.NewDecoder(hello), NewSummary(peer)
 	s.stations = wire.ReadBoundedList(d, MaxStationCount, readNodeID)
-	incarnation := readIncarnation(d)
+	carried, isLargeFleet, incarnation := wire.ReadBoundedList(d, MaxStationCount, readNodeID), d.ReadBool(), readIncarnation(d)
 	s.authors[peer] = &authorCursor{incarnation: incarnation}
 	if d.ReadBool() {
 		known := readIncarnation(d)
@@ -77,12 +82,22 @@ func (l *Ledger) BeginExchange(role fleet.Role, peer fleet.NodeID, peerRole flee
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("decode hello: %w", err)
 	}
+	if isLargeFleet && (peerRole == fleet.RoleBase || peerKind == fleet.KindGateway) { // They tell a vehicle of few stations.
+		l.index.isLargeFleet = true
+	}
 	s.exchange = &exchange{ledger: l, direction: direction{l.self.id, peer, peerRole}, senderRole: role, receiverEpoch: incarnation.Epoch}
+	s.exchange.isReceiverGateway, s.exchange.carriedStations = peerKind == fleet.KindGateway, map[fleet.NodeID]bool{}
+	for _, station := range carried {
+		s.exchange.carriedStations[station] = true
+	}
 	// A gateway serves so many stations that it would hear of most of the fleet. Its own callers bring what they need of each other.
-	s.exchange.omitsThirdRelays = role == fleet.RoleBase && peerKind == fleet.KindGateway
+	s.exchange.omitsThirdRelays = s.exchange.isUplink()
 	l.collectForgotten(s)
 	return s, nil
 }
+
+// isUplink reports whether the base sends to a gateway.
+func (x *exchange) isUplink() bool { return x.senderRole == fleet.RoleBase && x.isReceiverGateway }
 
 // IsReady reports whether the first comparison has ended, so that [Ledger.ListMissing] may be called.
 func (s *Summary) IsReady() bool { return s.exchange == nil || s.exchange.isReady }
@@ -111,9 +126,13 @@ func (s *Summary) SendsAllStationsFirst() bool {
 }
 
 // QueueAllStations compares the facts of all stations once. [Ledger.ListMissing] otherwise sends only those of the
-// stations that concern the contact.
+// stations that concern the contact. In a large fleet, most contacts compare only the expiries.
 func (s *Summary) QueueAllStations() {
-	for _, kind := range stationFactKinds {
+	kinds := stationFactKinds
+	if !s.needsAllStations() {
+		kinds = []Kind{KindExpiry}
+	}
+	for _, kind := range kinds {
 		s.exchange.queuedSections = append(s.exchange.queuedSections, section{sectionAllStations, fleet.NodeID(kind)})
 	}
 }
@@ -208,8 +227,7 @@ func (l *Ledger) applyAnswer(d *wire.Decoder, peer *Summary) {
 	for index, s := range asked.sections {
 		switch {
 		case s.kind >= sectionStationFacts:
-			x.compared[s.subject] = s.kind
-			peer.rewindCursors()
+			x.compared[s.subject], x.answeredSections = s.kind, append(x.answeredSections, s)
 		case s == section{sectionAllStations, fleet.NodeID(rosterKind)} &&
 			(isEqual[index] || !slices.ContainsFunc(l.listFacts(KindCertificate), func(record *Record) bool { return !peer.facts[record.factID] })):
 			l.knownRoster = x.roster
@@ -228,6 +246,7 @@ func (l *Ledger) applyFeedListing(listed feedListing, peer *Summary) {
 	if cursor == nil {
 		return
 	}
+	peer.authors[a.id].noteProfileTime(listed.profileTime)
 	if listed.isRefused {
 		cursor.refusedRevision = l.revision
 	}

@@ -35,9 +35,9 @@ func findFactSubject(author fleet.NodeID, fact Body) fleet.NodeID {
 	return stations[0]
 }
 
-// ConcernsOtherStation reports whether fact is about one station, which this node does not serve.
+// ConcernsOtherStation reports whether fact is about one station, which this node neither serves nor carries.
 func (l *Ledger) ConcernsOtherStation(fact *Record) bool {
-	return fact.subject != 0 && fact.kind != KindCertificate && slices.Contains(stationFactKinds, fact.kind) && !slices.Contains(l.listOwnStations(), fact.subject)
+	return fact.subject != 0 && fact.kind != KindCertificate && slices.Contains(stationFactKinds, fact.kind) && !l.isOwnOrCarried(fact.subject)
 }
 
 // Facts returns the facts in the order of their kinds. The slice is valid until the next change.

@@ -60,6 +60,10 @@ func (f *feed) removeRecord(record *Record) {
 
 func (f *feed) hasEntries() bool { return len(f.entries) > 0 }
 
+func (f *feed) hasHoldings() bool {
+	return slices.ContainsFunc(f.entries, func(entry feedEntry) bool { return entry.record.kind == KindHoldings })
+}
+
 func (f *feed) iterateRecords(yield func(*Record) bool) {
 	for _, entry := range f.entries {
 		if !yield(entry.record) {

@@ -21,7 +21,8 @@ const (
 // peer then sends again.
 func (l *Ledger) Summarize() *Summary {
 	s := NewSummary(l.self.id)
-	s.stations = l.listOwnStations()
+	s.stations = slices.Concat(l.listOwnStations(), l.listCarriedStations())
+	s.stations = s.stations[:min(len(s.stations), MaxStationCount)]
 	for _, record := range l.facts {
 		s.facts[record.factID] = true
 	}
@@ -39,12 +40,7 @@ func (l *Ledger) Summarize() *Summary {
 	return s
 }
 
-func (l *Ledger) listOwnStations() []fleet.NodeID {
-	if l.self.profile == nil {
-		return nil
-	}
-	return l.self.profile.Stations
-}
+func (l *Ledger) listOwnStations() []fleet.NodeID { return l.self.listServedStations() }
 
 func (s *Summary) servesStation(station fleet.NodeID) bool {
 	return len(s.stations) == 0 || slices.Contains(s.stations, station)
@@ -58,7 +54,7 @@ func (l *Ledger) appendFullTopics(topics []topic, changed topic, peer *Summary) 
 		return topics
 	case changed.kind != 0:
 		return append(topics, changed)
-	case l.isUnrelatedRelay(changed.node, peer):
+	case l.isUnrelatedRelay(changed.node, peer) || l.authorByID[changed.node] == nil:
 		return topics
 	}
 	a := l.authorByID[changed.node]

@@ -254,13 +254,24 @@ func (l *Ledger) shouldInherit(record *Record, hint Hint) bool {
 	return false
 }
 
-func (l *Ledger) resetAuthor(a *author, incarnation Incarnation) {
+// dropFeeds removes the selected feeds of a with their hints.
+func (l *Ledger) dropFeeds(a *author, isSelected func(*feed) bool) {
+	hasSelected := false
 	for _, f := range a.feeds {
-		for _, record := range slices.Backward(slices.Collect(f.iterateRecords)) {
-			l.removeHint(a, record)
+		if isSelected(f) {
+			for _, record := range slices.Backward(slices.Collect(f.iterateRecords)) {
+				l.removeHint(a, record)
+			}
+			hasSelected = true
 		}
 	}
-	l.removeFeeds(a, func(*feed) bool { return true })
+	if hasSelected {
+		l.removeFeeds(a, func(f *feed) bool { return !f.hasEntries() && isSelected(f) })
+	}
+}
+
+func (l *Ledger) resetAuthor(a *author, incarnation Incarnation) {
+	l.dropFeeds(a, func(*feed) bool { return true })
 	a.incarnation, a.hasRefused = incarnation, false
 }
 

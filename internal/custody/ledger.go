@@ -53,6 +53,8 @@ type Ledger struct {
 	knownRoster    rosterState
 	// scopeRevision is positive, and increases when a contact may have come to concern another station.
 	scopeRevision uint64
+	// prunedAt is the time at which [Ledger.PruneHints] last acted.
+	prunedAt fleet.Time
 
 	// FindRole returns the role in the certificate of node, or 0. It is set before the first merge.
 	FindRole func(node fleet.NodeID) fleet.Role

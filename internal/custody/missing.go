@@ -93,11 +93,23 @@ func (m *listing) selectTopics() (topics []topic) {
 		appendTopics, answered, x.answeredFeeds = l.appendScopedTopics, x.answeredFeeds, nil
 		l.updateDirectRelays(peer, func(released topic) { topics = appendTopics(topics, released, peer) })
 	}
-	l.visitChanges(cursor, peer, func(changed topic) {
+	visit := func(changed topic) {
 		if isThirdNode := changed.node != l.self.id && changed.node != peer.node; changed.kind != 0 || !isThirdNode || !peer.IsBacklogged {
 			topics = appendTopics(topics, changed, peer)
 		}
-	})
+	}
+	l.visitChanges(cursor, peer, visit)
+	if x := peer.exchange; x != nil && len(x.answeredSections) > 0 {
+		if cursor >= l.changes.start { // Otherwise the whole scope has been visited.
+			visited := map[*author]bool{}
+			for _, answered := range x.answeredSections {
+				l.visitStationScope(answered, visited, visit)
+			}
+		}
+		if x.answeredSections = nil; peer.IsBacklogged {
+			peer.postponedCursor = 0
+		}
+	}
 	topics = append(topics, answered...)
 	slices.SortFunc(topics, compareTopics)
 	return slices.Compact(topics)
@@ -106,10 +118,10 @@ func (m *listing) selectTopics() (topics []topic) {
 func (m *listing) addFeed(selected topic) {
 	l, peer := m.ledger, m.peer
 	a := l.authorByID[selected.node]
-	f := a.findFeed(selected.station)
-	if f == nil {
+	if a == nil || a.findFeed(selected.station) == nil {
 		return
 	}
+	f := a.findFeed(selected.station)
 	if f.station == 0 && peer.exchange != nil {
 		peer.exchange.planNeighbors(a)
 	}
@@ -123,8 +135,12 @@ func (m *listing) addFeed(selected topic) {
 	}
 	peer.resolveHead(cursor, a, f)
 	peer.knownRangeCount -= len(cursor.known)
+	start := len(*list)
 	*list = cursor.appendMissing(*list, f, l.revision)
 	peer.knownRangeCount += len(cursor.known)
+	if f.station == 0 && list == &m.other && peer.exchange != nil && l.IsLargeFleet() {
+		m.other = m.other[:start+len(l.selectThirdReports(m.other[start:], a, peer))]
+	}
 }
 
 func (s *Summary) appendMissingFacts(missing, facts []*Record) []*Record {

@@ -16,8 +16,9 @@ const MaxSmallFleetCount = 16
 
 // scope is what a peer is sent.
 type scope struct {
-	// servedStations are those whose hints the peer takes. It is empty if that is the base, which takes all.
-	servedStations map[fleet.NodeID]bool
+	// takenStations has the stations whose hints the peer takes, with true for those that it serves, and false for those of
+	// which it only carries pieces. It is empty if the peer is the base, which takes all.
+	takenStations map[fleet.NodeID]bool
 	// planned has the section of each station that the two nodes compare, and compared those that the peer has answered.
 	planned, compared map[fleet.NodeID]sectionKind
 	// neighborSources has the profile of each relay whose stations are planned as neighbors.
@@ -39,7 +40,12 @@ type rosterState struct {
 }
 
 func (x *exchange) takesHints(station fleet.NodeID) bool {
-	return x.receiverRole == fleet.RoleBase || x.servedStations[station]
+	_, isTaken := x.takenStations[station]
+	return isTaken || x.receiverRole == fleet.RoleBase
+}
+
+func (x *exchange) servesStation(station fleet.NodeID) bool {
+	return x.takenStations[station] || x.receiverRole == fleet.RoleBase
 }
 
 // OmitThirdRelays leaves the hints of relays other than the two nodes out of a contact whose link cannot afford them. It
@@ -57,14 +63,24 @@ func (l *Ledger) updateScope(peer *Summary) {
 		return
 	}
 	if x.plannedRevision = l.scopeRevision; x.planned == nil {
-		x.servedStations, x.planned, x.compared = map[fleet.NodeID]bool{}, map[fleet.NodeID]sectionKind{}, map[fleet.NodeID]sectionKind{}
+		x.takenStations, x.planned, x.compared = map[fleet.NodeID]bool{}, map[fleet.NodeID]sectionKind{}, map[fleet.NodeID]sectionKind{}
 		x.neighborSources = map[*author]*Profile{}
 		l.queueOpening(x)
 	}
 	for _, station := range l.listServedStations(peer) {
-		x.servedStations[station] = true
+		x.takenStations[station] = true
 	}
-	candidates := slices.Collect(maps.Keys(x.servedStations))
+	if x.isReceiverGateway && x.senderRole == fleet.RoleRelay && l.IsLargeFleet() { // It takes the answers of all its callers to the base.
+		for station := range l.iterateQueryingStations {
+			x.carriedStations[station] = true
+		}
+	}
+	for station := range x.carriedStations {
+		if !x.takesHints(station) {
+			x.takenStations[station] = false
+		}
+	}
+	candidates := slices.Collect(maps.Keys(x.takenStations))
 	switch x.senderRole {
 	case fleet.RoleStation:
 		candidates = []fleet.NodeID{l.self.id}
@@ -80,9 +96,9 @@ func (l *Ledger) updateScope(peer *Summary) {
 		x.planSection(station, l.selectSection(station, x))
 	}
 	if x.receiverRole != fleet.RoleBase {
-		for _, station := range slices.Sorted(maps.Keys(x.servedStations)) {
-			for _, a := range l.index.byStation[station] {
-				x.planNeighbors(a)
+		for _, station := range slices.Sorted(maps.Keys(x.takenStations)) {
+			for index := 0; x.takenStations[station] && index < len(l.index.byStation[station]); index++ {
+				x.planNeighbors(l.index.byStation[station][index])
 			}
 		}
 	}
@@ -104,7 +120,7 @@ func (x *exchange) planNeighbors(a *author) {
 		!x.ledger.mayBeContested(a.profile) || x.neighborSources[a] == a.profile {
 		return
 	}
-	if slices.ContainsFunc(a.profile.Stations, func(station fleet.NodeID) bool { return x.servedStations[station] }) {
+	if slices.ContainsFunc(a.profile.Stations, func(station fleet.NodeID) bool { return x.takenStations[station] }) {
 		x.neighborSources[a] = a.profile
 		for _, station := range a.profile.Stations {
 			x.planSection(station, sectionStationReports)
@@ -115,8 +131,7 @@ func (x *exchange) planNeighbors(a *author) {
 // mayBeContested reports whether the stations of a relay need each other's reports. Among many stations they would be most of
 // the gossip, so there they do only if the relay is half full, or a file has been split or has claimed an eighth of it.
 func (l *Ledger) mayBeContested(relay *Profile) bool {
-	const maxStationCount = 4 * MaxSmallFleetCount
-	return len(l.index.byStation) <= maxStationCount || relay.Usage.UsedBytes >= relay.Usage.QuotaBytes/2 || l.index.maxClaimBytes > relay.Usage.QuotaBytes/8
+	return !l.IsLargeFleet() || relay.Usage.UsedBytes >= relay.Usage.QuotaBytes/2 || l.index.maxClaimBytes > relay.Usage.QuotaBytes/8
 }
 
 // listServedStations returns the stations that peer serves, or is about to: a relay serves each station that it
@@ -164,10 +179,16 @@ func (l *Ledger) selectSection(station fleet.NodeID, x *exchange) sectionKind {
 	if !x.takesHints(station) {
 		return 0
 	}
-	if x.senderRole != fleet.RoleRelay || x.receiverRole == fleet.RoleStation || l.hintCounts[station] > 0 || slices.Contains(l.listOwnStations(), station) {
+	hasNoHints := x.senderRole == fleet.RoleRelay && x.receiverRole != fleet.RoleStation && l.hintCounts[station] == 0 && !slices.Contains(l.listOwnStations(), station)
+	switch {
+	case hasNoHints && x.isReceiverGateway && !l.self.isGateway() && l.IsLargeFleet(): // It has newer facts from the base.
+		return 0
+	case hasNoHints:
+		return sectionStationFacts
+	case x.servesStation(station):
 		return sectionWholeStation
 	}
-	return sectionStationFacts
+	return sectionWholeStation &^ sectionStationRoute
 }
 
 // queueOpening queues the sections that every contact compares first.
@@ -198,7 +219,7 @@ func (l *Ledger) appendScopedTopics(topics []topic, changed topic, peer *Summary
 		}
 		return topics
 	}
-	if !l.isFeedInScope(l.authorByID[changed.node], changed.station, peer) {
+	if a := l.authorByID[changed.node]; a == nil || !l.isFeedInScope(a, changed.station, peer) {
 		return topics
 	}
 	if last := len(topics) - 1; last < 0 || topics[last].kind != 0 || topics[last].node != changed.node {
@@ -229,13 +250,17 @@ func (l *Ledger) isFeedInScope(a *author, station fleet.NodeID, peer *Summary) b
 	case a.id == x.receiver:
 		return a.incarnation.Epoch != x.receiverEpoch && (station == 0 || x.takesHints(station))
 	case station != 0 && a == l.self: // Holdings cannot wait for a comparison, because they precede a confirmation.
-		return x.takesHints(station)
+		return x.takesHints(station) && (station != a.id || x.servesStation(station))
+	case station == a.id:
+		return x.compared[station]&sectionStationRoute != 0
 	case station != 0:
 		if l.isThirdRelay(a, x.direction) {
 			return x.compared[station]&x.getRequiredSection(a) != 0 && !l.isWithheld(a, peer)
 		}
 		return x.compared[station]&sectionStationFiles != 0
-	case peer.KnowsAuthor(a.id) || l.isRelevantToAll(a, x.direction): // Only newer reports can withdraw what the peer has.
+	case l.isRelevantToAll(a, x.direction):
+		return true
+	case peer.KnowsAuthor(a.id) && (!x.isUplink() || !l.IsLargeFleet() || !l.isThirdRelay(a, x.direction)): // Only newer reports can withdraw what the peer has.
 		return true
 	case l.getAuthorRole(a) == fleet.RoleStation:
 		return x.compared[a.id]&sectionStationReports != 0
@@ -246,8 +271,13 @@ func (l *Ledger) isFeedInScope(a *author, station fleet.NodeID, peer *Summary) b
 // admitRelay reports whether the peer gets the certificate and the reports of relay, whose author a may be nil.
 func (x *exchange) admitRelay(relay fleet.NodeID, a *author) bool {
 	required := x.getRequiredSection(a)
-	for station := range a.iterateStations {
+	for station := range a.iterateHintStations {
 		if x.compared[station]&required != 0 {
+			return true
+		}
+	}
+	for _, station := range a.listServedStations() {
+		if kind := x.compared[station]; kind&required != 0 && kind&sectionStationRoute != 0 {
 			return true
 		}
 	}
@@ -264,6 +294,10 @@ func (x *exchange) admitRelay(relay fleet.NodeID, a *author) bool {
 func (l *Ledger) indexCertificate(node fleet.NodeID) {
 	l.indexEnrollment(node)
 	role := l.getRole(node)
+	if role == fleet.RoleStation && !l.hasSeveralKeys(node) {
+		l.index.certifiedStationCount++
+		l.index.noteFleetSize()
+	}
 	if role == fleet.RoleStation && l.self.hasRole(fleet.RoleBase) {
 		l.scopeRevision++
 	}
@@ -277,6 +311,8 @@ func (l *Ledger) indexScope(a *author, key hintKey, removed, added *Record) {
 	switch station := key.subject.Station; {
 	case key.kind == KindClaims && added != nil:
 		l.index.noteClaims(added.Body.(*Claims))
+	case key.kind == KindPieceQuery:
+		l.scopeRevision++
 	case key.kind == KindProfile && a == l.self:
 		if removed == nil || added == nil || !slices.Equal(removed.Body.(*Profile).Stations, added.Body.(*Profile).Stations) {
 			l.scopeRevision++

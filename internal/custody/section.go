@@ -35,12 +35,15 @@ const (
 	sectionStationFacts sectionKind = 4 << iota
 	// sectionStationReports has its certificates and its reports, which are the hints without a subject.
 	sectionStationReports
-	// sectionStationFiles has the hints about it, except those of third relays.
+	// sectionStationFiles has the hints about it, except its own and those of third relays.
 	sectionStationFiles
-	// sectionStationRelays has those, and the certificates and reports of its relays.
+	// sectionStationRelays has the hints of third relays about it, with their certificates and reports.
 	sectionStationRelays
+	// sectionStationRoute extends the two before by the station's own hints about its files, and by the certificates
+	// and reports of the relays that serve it.
+	sectionStationRoute
 
-	sectionWholeStation = sectionStationFacts | sectionStationReports | sectionStationFiles | sectionStationRelays
+	sectionWholeStation = sectionStationFacts | sectionStationReports | sectionStationFiles | sectionStationRelays | sectionStationRoute
 )
 
 const rosterKind Kind = 0
@@ -92,14 +95,23 @@ func (l *Ledger) getAuthorRole(a *author) fleet.Role {
 
 // iterateStations yields, possibly twice, the stations that a serves or has hints about. a may be nil.
 func (a *author) iterateStations(yield func(fleet.NodeID) bool) {
-	if a == nil {
-		return
+	if !slices.ContainsFunc(a.listServedStations(), func(station fleet.NodeID) bool { return !yield(station) }) {
+		a.iterateHintStations(yield)
 	}
-	if a.profile != nil && slices.ContainsFunc(a.profile.Stations, func(station fleet.NodeID) bool { return !yield(station) }) {
-		return
+}
+
+// listServedStations returns the stations in the profile of a, which may be nil.
+func (a *author) listServedStations() []fleet.NodeID {
+	if a == nil || a.profile == nil {
+		return nil
 	}
-	for _, f := range a.feeds {
-		if f.station != 0 && len(f.entries) > 0 && !yield(f.station) {
+	return a.profile.Stations
+}
+
+// iterateHintStations yields the stations that a has hints about, in ascending order. a may be nil.
+func (a *author) iterateHintStations(yield func(fleet.NodeID) bool) {
+	for index := 0; a != nil && index < len(a.feeds); index++ {
+		if f := a.feeds[index]; f.station != 0 && f.hasEntries() && !yield(f.station) {
 			return
 		}
 	}
@@ -139,6 +151,9 @@ func (l *Ledger) listUnassigned(d direction) (reporting, enrolled []fleet.NodeID
 		if isUnassigned(a.id, a) {
 			reporting = append(reporting, a.id)
 		}
+	}
+	if len(l.index.enrolled) > 2*MaxSmallFleetCount { // A roster has the whole fleet, and a few nodes more change nothing.
+		return reporting, l.index.enrolled
 	}
 	for _, node := range l.index.enrolled {
 		if isUnassigned(node, nil) {
@@ -234,8 +249,8 @@ func (w sectionWalk) visitNode(index int, node fleet.NodeID) {
 }
 
 func (w sectionWalk) visitReports(index int, node fleet.NodeID) {
-	if a := w.ledger.authorByID[node]; a != nil && len(a.feeds) > 0 && a.feeds[0].station == 0 {
-		w.visit(index, sectionItem{author: a, feed: a.feeds[0]})
+	if a := w.ledger.authorByID[node]; a != nil && a.reports != nil {
+		w.visit(index, sectionItem{author: a, feed: a.reports})
 	}
 }
 
@@ -265,18 +280,19 @@ func (d direction) getRequiredSection(a *author) sectionKind {
 	return sectionStationRelays
 }
 
-// visitFiles visits sectionStationFiles and sectionStationRelays.
+// visitFiles visits sectionStationFiles, sectionStationRelays and sectionStationRoute.
 func (w sectionWalk) visitFiles(index int, s section) {
+	hasRoute := s.kind&sectionStationRoute != 0
 	for _, a := range w.ledger.index.byStation[s.subject] {
 		isThirdRelay := w.ledger.isThirdRelay(a, w.direction)
-		if a.id == w.receiver || isThirdRelay && s.kind&w.getRequiredSection(a) == 0 {
+		if a.id == w.receiver || a.id == s.subject && !hasRoute || isThirdRelay && s.kind&w.getRequiredSection(a) == 0 {
 			continue
 		}
 		f := a.findFeed(s.subject)
 		if f != nil {
 			w.visit(index, sectionItem{author: a, feed: f})
 		}
-		if isThirdRelay && (f != nil && len(f.entries) > 0 || a.profile != nil && slices.Contains(a.profile.Stations, s.subject)) {
+		if isThirdRelay && (f != nil && f.hasEntries() || hasRoute && slices.Contains(a.listServedStations(), s.subject)) {
 			w.visitFacts(index, w.ledger.listFactsAbout(KindCertificate, a.id))
 			if reports := a.findFeed(0); reports != nil {
 				w.visit(index, sectionItem{author: a, feed: reports})

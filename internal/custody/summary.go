@@ -40,7 +40,12 @@ type Summary struct {
 type authorCursor struct {
 	incarnation Incarnation
 	feeds       []*feedCursor // ascending by station
+	// profileTime is that of a profile that the peer has, or 0 if that is unknown.
+	profileTime fleet.Time
 }
+
+// noteProfileTime ignores 0.
+func (c *authorCursor) noteProfileTime(time fleet.Time) { c.profileTime = cmp.Or(time, c.profileTime) }
 
 func (c *authorCursor) searchFeed(station fleet.NodeID) (index int, isFound bool) {
 	return slices.BinarySearchFunc(c.feeds, station, func(f *feedCursor, station fleet.NodeID) int { return cmp.Compare(f.station, station) })
@@ -68,6 +73,12 @@ func (s *Summary) Add(record *Record) {
 	}
 	if cursor := s.ensureStatedCursor(record.Author, record.Version.Incarnation, hint.Subject().Station); cursor != nil {
 		s.addKnownRange(cursor, counterRange{record.Version.Counter, record.Version.Counter})
+		if profile, isProfile := hint.(*Profile); isProfile {
+			s.authors[record.Author].noteProfileTime(profile.Time)
+		}
+	}
+	if record.kind == KindHoldings && record.Author == s.node {
+		s.addCarriedStation(hint.Subject().Station)
 	}
 	if profile, ok := hint.(*Profile); ok && record.Author == s.node && s.exchange != nil && !s.exchange.hasPeerProfile {
 		s.exchange.hasPeerProfile = true

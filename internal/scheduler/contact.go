@@ -133,4 +133,5 @@ func (c *Contact) End(now fleet.Time, linkBytes int64) {
 		observer.ObserveEnd(c, linkBytes)
 	}
 	s.Publish(now)
+	s.ledger.PruneHints(now)
 }

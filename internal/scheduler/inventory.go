@@ -44,7 +44,7 @@ func (s *Scheduler) AddPieces(header manifest.Header, indexes piece.IndexSet) {
 			return
 		}
 		f = s.inventory.add(header)
-		s.addStation(header.ID.Station)
+		s.addCarriedStation(header.ID.Station)
 		s.noteAddedFile(f)
 	}
 	f.Indexes = f.Indexes.Union(indexes)

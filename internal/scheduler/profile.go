@@ -145,7 +145,27 @@ func (s *Scheduler) endVisit(now fleet.Time, peer Peer, linkBytes int64, isCut b
 		s.profile.Stations = slices.DeleteFunc(s.profile.Stations, s.isFormerStation)
 	default:
 		s.adoptStations(peer)
+		s.expireCalledStations(now, peer)
 	}
+}
+
+// expireCalledStations makes a gateway of a large fleet stop serving a station that no caller has served for
+// minSilenceSeconds. After enough changes of routes it would otherwise serve all.
+func (s *Scheduler) expireCalledStations(now fleet.Time, caller Peer) {
+	profile := s.ledger.GetProfile(caller.ID)
+	if profile == nil || !s.IsGateway() || !s.ledger.IsLargeFleet() {
+		return
+	}
+	for _, station := range profile.Stations {
+		delete(s.uncalledSince, station)
+	}
+	s.profile.Stations = slices.DeleteFunc(s.profile.Stations, func(station fleet.NodeID) bool {
+		since, isKnown := s.uncalledSince[station]
+		if !isKnown || since > now {
+			since, s.uncalledSince[station] = now, now
+		}
+		return now-since > minSilenceSeconds && s.isFormerStation(station)
+	})
 }
 
 // adoptStations makes a relay serve the stations of the relays that it carries for, and of the first that it meets
@@ -173,8 +193,16 @@ func (s *Scheduler) addStation(station fleet.NodeID) {
 	}
 }
 
-// isFormerStation reports whether station is in neither the history nor the inventory.
+// addCarriedStation makes a relay serve a station of which it has pieces, unless the fleet is large. Its holdings
+// then subscribe it to fewer hints.
+func (s *Scheduler) addCarriedStation(station fleet.NodeID) {
+	if !s.ledger.IsLargeFleet() {
+		s.addStation(station)
+	}
+}
+
+// isFormerStation reports whether station is not in the history, and addCarriedStation would not add it.
 func (s *Scheduler) isFormerStation(station fleet.NodeID) bool {
-	return s.findVisit(station) == nil &&
-		!slices.ContainsFunc(s.inventory.chunks, func(chunk *fileChunk) bool { return chunk.id.Station == station })
+	return s.findVisit(station) == nil && (s.ledger.IsLargeFleet() ||
+		!slices.ContainsFunc(s.inventory.chunks, func(chunk *fileChunk) bool { return chunk.id.Station == station }))
 }

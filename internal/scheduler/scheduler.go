@@ -69,6 +69,8 @@ type Scheduler struct {
 	isProfileDirty    bool
 	hasNewPeerProfile bool
 	interrupted       interruptedVisits
+	// uncalledSince has the time at which a caller of a gateway last served each station.
+	uncalledSince map[fleet.NodeID]fleet.Time
 	// hopCounts caches computeHopCounts, and is nil after a profile has changed.
 	hopCounts map[fleet.NodeID]int
 	overdue   overdueCache
@@ -87,7 +89,7 @@ func New(config Config, ledger *custody.Ledger) *Scheduler {
 		random:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
 		inventory: inventory{chunkByID: map[custody.Chunk]*fileChunk{}},
 	}
-	s.reservingContacts = map[manifest.FileID][]*Contact{}
+	s.reservingContacts, s.uncalledSince = map[manifest.FileID][]*Contact{}, map[fleet.NodeID]fleet.Time{}
 	for id, profile := range ledger.Profiles() {
 		s.noteRole(id, profile.Role)
 	}
@@ -131,6 +133,11 @@ func (s *Scheduler) Publish(now fleet.Time) {
 	s.publishProfile(now)
 	s.publishStranded(now)
 	s.publishUplink(now)
+	s.PublishHoldings()
+}
+
+// PublishHoldings is the last step of [Scheduler.Publish].
+func (s *Scheduler) PublishHoldings() {
 	for _, chunk := range s.inventory.takeDirtyChunks() {
 		if s.config.Role != fleet.RoleStation {
 			s.ledger.PublishHoldings(chunk.id, chunk.listHoldings())

@@ -14,6 +14,7 @@ func (sim *simulation) findRole(id fleet.NodeID) fleet.Role { return sim.roleByI
 func (l *link) exchangeHellos() {
 	var hellos [2][]byte
 	for i, e := range l.listEnds() {
+		e.scheduler.PublishHoldings()
 		hellos[i] = e.ledger.AppendHello(nil, e.peer.id)
 		l.sendControl(len(hellos[i]))
 	}
