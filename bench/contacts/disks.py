@@ -52,10 +52,23 @@ def wait_until_disk_idle(disk: HardDisk, idle_s: float) -> float:
     return last_time - start_time
 
 
+def stage_pieces(relay: Node, base: Node, min_bytes: int) -> int:
+    """Cuts a contact after min_bytes, and returns the payload that it has brought."""
+    limit_link_rate(1000)
+    relay.connect_to(base)
+    wait_until(lambda: any(contact["received_payload_bytes"] >= min_bytes for contact in base.get_contacts()), interval_s=0.01)
+    relay.disconnect_from(base)
+    return int(base.get_status()["totals"]["received_payload_bytes"])
+
+
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.set_defaults(total_mb=1000)
     parser.add_argument("--fixed-size-bytes", type=int, default=0, help="size of every generated file")
     parser.add_argument("--relay-count", type=int, default=1, help="relays that are at the station together")
+    parser.add_argument(
+        "--staged-share", type=float, default=0, help="part of the payload that an earlier contact brings, and the base's page cache loses"
+    )
+    parser.add_argument("--read-ahead-kib", type=int, default=0, help="of the base's disk; default: the kernel's, which is often 128")
     parser.add_argument("--no-delivery", action="store_true", help="end before the base, with the station's sending rate as the last line")
     parser.add_argument(
         "--idle-s", type=float, default=0, help="after acceptance, wait until the station's disk has been idle for this long"
@@ -100,7 +113,14 @@ def run_benchmark(args: argparse.Namespace) -> None:
             restart_cold(relay, disks["relay"])
             for sender in relays:
                 wait_until(lambda: not sender.get_contacts())
-            with measure_phase("relay->base->ack (per byte of content)", [relay, base], disks, content_bytes, file_count) as meter:
+            if args.staged_share:
+                payload_bytes -= stage_pieces(relay, base, int(args.staged_share * payload_bytes))
+                restart_cold(base, disks["base"])
+                limit_link_rate(args.rate_mbit)
+            with (
+                disks["base"].limit_read_ahead(args.read_ahead_kib),
+                measure_phase("relay->base->ack (per byte of content)", [relay, base], disks, content_bytes, file_count) as meter,
+            ):
                 for sender in relays:
                     sender.connect_to(base)
                 wait_until(lambda: base.is_done() or base.get_status()["totals"]["received_payload_bytes"] >= payload_bytes, interval_s=0.1)

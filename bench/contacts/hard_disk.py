@@ -5,12 +5,14 @@ or the time to pass over the gap if that is shorter. A cache flush costs 20 ms. 
 Requires root, /dev/fuse and loop devices.
 """
 
+import contextlib
 import ctypes
 import errno
 import multiprocessing
 import os
 import struct
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -108,6 +110,18 @@ class HardDisk:
         self.is_delayed.value = 0
         run_command("umount", self.mount_directory)
         self.mount_file_system()
+
+    @contextlib.contextmanager
+    def limit_read_ahead(self, size_kib: int) -> Iterator[None]:
+        """Restores the setting afterwards, because the next user of the loop device would inherit it. 0 changes nothing."""
+        device = os.stat(self.mount_directory).st_dev
+        path = Path(f"/sys/class/bdi/{os.major(device)}:{os.minor(device)}/read_ahead_kb")
+        previous = path.read_text()
+        path.write_text(str(size_kib or previous))
+        try:
+            yield
+        finally:
+            path.write_text(previous)
 
     def get_counters(self) -> dict[str, float]:
         return dict(zip(COUNTER_NAMES, self.counters))

@@ -98,8 +98,10 @@ func (e *expansion) writeContent(content vfs.File) error {
 }
 
 func (e *expansion) decodeStaged(data vfs.File) error {
-	if !e.isConsuming {
+	if !e.isConsuming && e.file.SizeBytes <= compression.ChunkBytes {
 		return e.decodeFrom(data)
+	} else if !e.isConsuming {
+		return e.decodeFrom(&staging.RunReader{File: data})
 	}
 	// Damage must be found while the other blocks can still be kept.
 	if err := cmp.Or(e.store.syncData(e.file), data.DropCache()); err != nil {

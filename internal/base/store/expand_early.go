@@ -128,7 +128,7 @@ func (s *Store) runEarlyStep(file *stagedFile) error {
 		}
 		return file.content.WriteVolatile(func(content vfs.File) error {
 			step.content = content
-			return s.codec.DecodeRange(s.lifetime, step, data, table, step.writtenBytes, endOffset)
+			return s.codec.DecodeRange(s.lifetime, step, &staging.RunReader{File: data}, table, step.writtenBytes, endOffset)
 		})
 	})
 	s.mutex.Lock()

@@ -10,6 +10,7 @@ import (
 	"courier/internal/base/store/staging"
 	"courier/internal/format/piece"
 	"courier/internal/storage/buffer"
+	"courier/internal/storage/concurrency"
 )
 
 // An offerWriter collects the blocks of all pieces of one offer into runs.
@@ -67,11 +68,13 @@ func (s *Store) flushWriters() {
 	s.mutex.Lock()
 	writers := slices.Collect(maps.Keys(s.unflushed))
 	s.mutex.Unlock()
-	for _, o := range writers {
+	// Behind a busy disk, each flush waits for the whole queue of runs.
+	concurrency.RunEach(maxRunCount, writers, func(o *offerWriter) error {
 		o.mutex.Lock()
+		defer o.mutex.Unlock()
 		o.flushRun()
-		o.mutex.Unlock()
-	}
+		return nil
+	})
 }
 
 // A pieceWriter authenticates blocks on the caller's goroutine, which has them in its core's cache.

@@ -2,13 +2,17 @@ package vfs
 
 import "golang.org/x/sys/unix"
 
-// prefetchStepBytes is the default read-ahead window, to which the kernel may cut each request.
-const prefetchStepBytes = 128 << 10
+// The kernel may cut each request to prefetchStepBytes, the default read-ahead window. Where it does not, the first step
+// requests maxPrefetchBytes from the device at once, and the next ones find their pages.
+const (
+	prefetchStepBytes = 128 << 10
+	maxPrefetchBytes  = 2 << 20
+)
 
 func (f *osFile) prefetch(offset, sizeBytes int64) {
 	_ = f.useDescriptor(func(descriptor int) (err error) { // The reads report any error.
-		for end := offset + sizeBytes; offset < end && err == nil; offset += prefetchStepBytes {
-			err = unix.Fadvise(descriptor, offset, min(prefetchStepBytes, end-offset), unix.FADV_WILLNEED)
+		for start := int64(0); start < sizeBytes && err == nil; start += prefetchStepBytes {
+			err = unix.Fadvise(descriptor, offset+start, min(maxPrefetchBytes-start%maxPrefetchBytes, sizeBytes-start), unix.FADV_WILLNEED)
 		}
 		return err
 	})

@@ -19,6 +19,7 @@ import (
 	"courier/internal/format/piece"
 	"courier/internal/storage/buffer"
 	"courier/internal/storage/concurrency"
+	"courier/internal/storage/vfs"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 	maxConcurrentStripes = 6
 	// writebackStripeCount stripes are written back together, so that each piece gets large disk requests.
 	writebackStripeCount = 16
+	// prefetchStripeCount stripes are read piece by piece. Each block would otherwise cost a hard disk a seek.
+	prefetchStripeCount = 16
 )
 
 // ErrTooFewBlocks reports that a file cannot be decoded until another piece arrives.
@@ -77,6 +80,9 @@ func (d *Decoder) ProcessStripes(ctx context.Context, first, end int) error {
 	nextTurns := make(chan struct{})
 	close(nextTurns)
 	for stripe := first; stripe < end; stripe++ {
+		if (stripe-first)%prefetchStripeCount == 0 && end-stripe > 1 {
+			d.prefetchStripes(stripe, min(stripe+prefetchStripeCount, end))
+		}
 		memoryBytes := min(bufferCount*int64(d.File.BlockSize(stripe)), d.Memory.SizeBytes)
 		if err := d.Memory.Acquire(ctx, memoryBytes); err != nil {
 			return cmp.Or(group.Wait(), err)
@@ -92,6 +98,16 @@ func (d *Decoder) ProcessStripes(ctx context.Context, first, end int) error {
 		return err
 	}
 	return ErrTooFewBlocks
+}
+
+func (d *Decoder) prefetchStripes(first, end int) {
+	for _, p := range d.Pieces {
+		source, offset, _ := d.File.LocateBlock(p, first)
+		_ = source.Read(func(file vfs.File) error { // The reads of the blocks report any error.
+			vfs.Prefetch(file, offset, d.File.PlainOffset(end)-d.File.PlainOffset(first))
+			return nil
+		})
+	}
 }
 
 // processStripe hashes each data block after the previous stripe's block of that piece. It receives k
