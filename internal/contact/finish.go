@@ -3,6 +3,7 @@ package contact
 import (
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/format/piece"
 	"courier/internal/node"
 )
@@ -29,6 +30,7 @@ func (c *Contact) finish() {
 		}
 	}
 	c.leaveTurns()
+	c.releaseUnreceived()
 	c.waitForCommit()
 	c.finishAckWait(time.Now(), 0)
 	usage, status := c.node.Store.GetUsage(), c.GetStatus()
@@ -62,6 +64,23 @@ func (c *Contact) returnUnsent() {
 	}
 }
 
+// releaseUnreceived lets other contacts bring the requested pieces that have not arrived, while the commit waits for a busy disk.
+// A relay can resume a cut piece only after that commit, so it keeps the reservations until then.
+func (c *Contact) releaseUnreceived() {
+	if c.node.Identity.Role != fleet.RoleBase {
+		return
+	}
+	c.node.WithState(func(s *node.State) {
+		for request := c.payload.current; request != nil || len(c.payload.expected) > 0; request = nil {
+			if request == nil {
+				request = <-c.payload.expected
+			}
+			c.plan.Release(request.header, piece.CollectIndexes(request.ranges))
+		}
+		s.NotifyChange()
+	})
+}
+
 // waitForCommit commits all that has arrived. At the base that includes the delivery of complete files, which
 // can take hours, so the peer's next contact is released before.
 func (c *Contact) waitForCommit() {
@@ -86,6 +105,9 @@ func (c *Contact) waitForCommit() {
 func (c *Contact) releasePeer() {
 	if c.options.OnRelease == nil {
 		return
+	}
+	if c.node.Identity.Role == fleet.RoleBase { // See releaseUnreceived.
+		c.options.OnRelease()
 	}
 	c.reportCommitError(c.commitStores(nil))
 	c.node.WithState(func(s *node.State) {
