@@ -46,8 +46,8 @@ func (c *Contact) finish() {
 
 // returnUnsent requires the node's mutex, and that the streamer has ended.
 func (c *Contact) returnUnsent() {
-	if next := c.sender.next; next != nil {
-		c.plan.ReturnUnsent(next.transfer, piece.IndexSet{})
+	for _, offer := range c.sender.listUnoffered() {
+		c.plan.ReturnUnsent(offer.transfer, piece.IndexSet{})
 	}
 	hasFoundCut := false // Requests are streamed in order, so only the first unfinished range has begun.
 	for _, offer := range c.sender.offers {

@@ -23,9 +23,11 @@ func (c *Contact) replanIfOvertaken(s *node.State) {
 		return
 	}
 	if next.urgentCount != s.Scheduler.CountUrgentArrivals() || s.Scheduler.Turns().IsSuspended() && !next.transfer.IsPrimary {
-		c.plan.WithdrawTransfer(next.transfer)
-		c.turn.unofferedBytes.Add(-countOfferedBytes(next.transfer))
-		c.sender.next = nil
+		for _, offer := range c.sender.listUnoffered() {
+			c.plan.WithdrawTransfer(offer.transfer)
+			c.turn.unofferedBytes.Add(-countOfferedBytes(offer.transfer))
+		}
+		c.sender.next, c.sender.planned = nil, nil
 	}
 }
 

@@ -20,6 +20,9 @@ const (
 	maxUnansweredOffers = 256
 	// initialUnansweredOffers is that limit at the start of a contact, which may be too short for more. Each answer raises it by 1.
 	initialUnansweredOffers = 32
+	// Up to maxPlannedCount transfers let others pass for maxCompressionWait. See journal/deferred-compression.md.
+	maxPlannedCount    = 16
+	maxCompressionWait = 5 * time.Second
 )
 
 // sender is the state of the pieces that leave this node.
@@ -29,6 +32,8 @@ type sender struct {
 	isInvited bool
 	// next is planned but not yet offered, because the window is full or the peer outranks it.
 	next *sentOffer
+	// planned follow next, in the order of their planning. There are some only while one awaits its compression.
+	planned []*sentOffer
 	// offers await confirmation, oldest first. The first answeredCount have had their request.
 	offers        []sentOffer
 	answeredCount int
@@ -47,8 +52,8 @@ type sentOffer struct {
 	// urgentCount is [scheduler.Scheduler.CountUrgentArrivals] at the time of planning.
 	urgentCount int
 	// precedesUrgent is set if the policy has put the transfer ahead of an urgent one.
-	precedesUrgent bool
-	offeredAt      time.Time
+	precedesUrgent       bool
+	plannedAt, offeredAt time.Time
 	// request is nil until the peer has requested a range.
 	request *streamRequest
 }
@@ -115,24 +120,59 @@ func (c *Contact) isWindowOpen() bool {
 		unansweredCount*scheduler.TypicalManifestBytes <= c.outbound.window.getSizeBytes()/2
 }
 
-// planNext reports whether there is a next transfer, and plans one if necessary.
+// planNext reports whether there is a next transfer, and plans one if necessary. An offer would end the compression of its
+// payload, so other first copies precede one that is about to shrink.
 func (c *Contact) planNext() bool {
-	if c.sender.next == nil {
-		var needed []*custody.Record
-		c.node.WithState(func(s *node.State) {
-			if transfer, ok := c.plan.PlanTransfer(s.Now()); ok {
-				needed = s.Ledger.ListBeforeOffer(c.peerSummary, transfer.Header.ID.Station)
-				c.turn.unofferedBytes.Add(countOfferedBytes(transfer))
-				c.sender.next = &sentOffer{
-					transfer: transfer, isUrgent: s.Scheduler.IsUrgent(transfer.Header.ID), urgentCount: s.Scheduler.CountUrgentArrivals(),
-				}
-			}
-		})
-		if len(needed) > 0 {
-			c.sendRecords(needed, nil, false)
+	s := &c.sender
+	for s.next == nil {
+		index := slices.IndexFunc(s.planned, func(offer *sentOffer) bool { return !s.awaitsCompression(offer) })
+		switch lastIndex := len(s.planned) - 1; {
+		case index < 0 && len(s.planned) < maxPlannedCount && c.planTransfer():
+			continue
+		case lastIndex < 0:
+			return false
+		case index < 0:
+			index = lastIndex // The compression reaches it last.
+		case index > 0 && !s.planned[index].transfer.IsPrimary:
+			index--
 		}
+		s.next = s.planned[index]
+		s.planned = slices.Delete(s.planned, index, index+1)
 	}
-	return c.sender.next != nil
+	return true
+}
+
+func (s *sender) awaitsCompression(offer *sentOffer) bool {
+	compressor, isCompressor := s.source.(piece.Compressor)
+	return isCompressor && offer.transfer.IsPrimary && !offer.isUrgent && time.Since(offer.plannedAt) < maxCompressionWait &&
+		compressor.IsAboutToShrink(offer.transfer.Header.ID)
+}
+
+// planTransfer reports whether it has appended to planned.
+func (c *Contact) planTransfer() (isPlanned bool) {
+	var needed []*custody.Record
+	c.node.WithState(func(s *node.State) {
+		var transfer scheduler.Transfer
+		if transfer, isPlanned = c.plan.PlanTransfer(s.Now()); isPlanned {
+			needed = s.Ledger.ListBeforeOffer(c.peerSummary, transfer.Header.ID.Station)
+			c.turn.unofferedBytes.Add(countOfferedBytes(transfer))
+			c.sender.planned = append(c.sender.planned, &sentOffer{
+				transfer: transfer, isUrgent: s.Scheduler.IsUrgent(transfer.Header.ID), urgentCount: s.Scheduler.CountUrgentArrivals(), plannedAt: time.Now(),
+			})
+		}
+	})
+	if len(needed) > 0 {
+		c.sendRecords(needed, nil, false)
+	}
+	return isPlanned
+}
+
+// listUnoffered returns next and planned.
+func (s *sender) listUnoffered() []*sentOffer {
+	if s.next == nil {
+		return s.planned
+	}
+	return append([]*sentOffer{s.next}, s.planned...)
 }
 
 func (c *Contact) sendOffer(offer sentOffer) {

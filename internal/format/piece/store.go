@@ -46,6 +46,12 @@ type Prefetcher interface {
 	PrefetchPieces(id manifest.FileID, indexes IndexSet)
 }
 
+// A Compressor is a [Source] that replaces payloads with shorter ones until they are offered.
+type Compressor interface {
+	// IsAboutToShrink reports whether a method that outruns a link is working towards the payload id.
+	IsAboutToShrink(id manifest.FileID) bool
+}
+
 // HashingWriter is a [Writer] that needs [HashBlock] of each block, which its caller may compute on other cores.
 type HashingWriter interface {
 	// WriteHashedBlock replaces WriteBlock.

@@ -32,6 +32,9 @@ func (s *Station) openImprovements() *effort.Backlog {
 // RunImprovements compresses the payloads that acceptance has left, at a low priority, until ctx ends.
 func (s *Station) RunImprovements(ctx context.Context) { s.improvements.Run(ctx) }
 
+// IsAboutToShrink implements [piece.Compressor].
+func (s *Station) IsAboutToShrink(id manifest.FileID) bool { return s.improvements.IsDue(id) }
+
 // queueImprovement follows the commit of src.
 func (s *Station) queueImprovement(a *acceptance, src *source) {
 	if a.improvement != nil {

@@ -121,6 +121,14 @@ func (b *Backlog) IsRunning() bool {
 	return len(b.running) > 0
 }
 
+// IsDue reports whether id waits for the [Fast] methods, or has them, while improvements are in progress.
+func (b *Backlog) IsDue(id manifest.FileID) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	entry, isFound := b.queue.entries[id]
+	return isFound && entry.Method == Fast && len(b.running) > 0
+}
+
 // WaitForProgress reports whether an improvement was in progress or due, and if so waits until the backlog has shrunk.
 func (b *Backlog) WaitForProgress(ctx context.Context) bool {
 	for hasWaited := false; ; hasWaited = true {
