@@ -44,6 +44,10 @@ def limit_port_rates(ports: list[int], rate_mbit: int) -> None:
     run_command("tc", "-batch", "-", input="\n".join(commands) + "\n")
 
 
+def read_link_bytes() -> int:
+    return int(Path("/proc/net/dev").read_text().split("lo:")[1].split()[0])
+
+
 def run_command(*arguments: object, **options: Any) -> str:
     result = subprocess.run([str(argument) for argument in arguments], capture_output=True, text=True, **options)
     if result.returncode:
@@ -247,9 +251,11 @@ class PhaseMeter:
         self.name, self.nodes, self.interval_s = name, nodes, interval_s
         self.state_counts = {node.name: {"R": 0, "D": 0, "S": 0} for node in nodes}
         self.stop_event = threading.Event()
+        self.link_samples: list[tuple[float, int]] = []
 
     def sample_states(self) -> None:
         while not self.stop_event.wait(self.interval_s):
+            self.link_samples.append((self.get_elapsed_s(), read_link_bytes() - self.start_link_bytes))
             for node in self.nodes:
                 states, task_directory = set(), f"/proc/{node.get_process_id()}/task"
                 for thread_id in os.listdir(task_directory):
@@ -260,9 +266,13 @@ class PhaseMeter:
     def get_elapsed_s(self) -> float:
         return time.monotonic() - self.start_time
 
+    def find_link_time_s(self, share: float) -> float:
+        """Returns when share of the block's bytes had crossed the link."""
+        return next(time_s for time_s, byte_count in self.link_samples if byte_count >= share * self.link_samples[-1][1])
+
     def __enter__(self) -> Self:
         self.start_cpu = [read_cpu_seconds(node.get_process_id()) for node in self.nodes]
-        self.start_time = time.monotonic()
+        self.start_time, self.start_link_bytes = time.monotonic(), read_link_bytes()
         self.sampler = threading.Thread(target=self.sample_states, daemon=True)
         self.sampler.start()
         return self

@@ -27,6 +27,7 @@ from harness import (
     limit_link_rate,
     list_files,
     open_fleet,
+    read_link_bytes,
     run_command,
     run_contact,
     split_cores,
@@ -348,10 +349,6 @@ TOOLS: dict[str, type[Tool]] = {
     "syncthing": Syncthing,
     "ion": Ion,
 }
-
-
-def read_link_bytes() -> int:
-    return int(Path("/proc/net/dev").read_text().split("lo:")[1].split()[0])
 
 
 def get_child_cpu_s() -> float:

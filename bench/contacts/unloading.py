@@ -103,5 +103,6 @@ def measure_unloading(args: argparse.Namespace, fleet: Fleet, pool: ThreadPoolEx
     waits_s = [end_time - start_time for end_time in pool.map(verify_delivered, [station for station, _ in measured])]
     deciles = statistics.quantiles(waits_s, n=10)
     meter.print_report(sum(count for _, count in measured) * args.file_bytes)
+    print(f"    1%, 10%, half and 99% of the bytes had arrived after {', '.join(f'{meter.find_link_time_s(share):.1f}' for share in (0.01, 0.1, 0.5, 0.99))} s")
     print(f"    10%, half, 90% and all relays were delivered after {deciles[0]:.1f}, {deciles[4]:.1f}, {deciles[8]:.1f} and {max(waits_s):.1f} s")
     print(f"{deciles[4] / max(waits_s):.2f}")
