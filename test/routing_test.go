@@ -115,6 +115,7 @@ func TestImportedPlanReachesAnotherNode(t *testing.T) {
 	} {
 		checkContains(t, base.Run("plan", "import", writePlan("start_s,end_s,node_a,node_b,mbit_s\n"+rows)).Stderr, expected)
 	}
+	checkContains(t, base.Run("plan", "import", "--start", "2130-03-01", writePlan("start_s,end_s,node_a,node_b,mbit_s\n5,9,a,b,1\n")).Stderr, "over 20 years")
 	checkContains(t, base.Run("plan", "import", writePlan("PK\x03\x04\x14\x00")).Stderr, "save it as CSV")
 
 	startThrottledContact(t, base, relay)()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"courier/internal/api"
 	"courier/internal/custody"
@@ -28,6 +29,9 @@ func (c *Core) importPlan(ctx context.Context, request api.PlanRequest) (respons
 		if err := c.checkOwnPlan(ctx); err != nil {
 			return response, err
 		}
+	} else if max(plan.Start-now, now-plan.Start) > 2*custody.MaxPlanSeconds {
+		return response, api.MarkError(fmt.Errorf("the plan starts at %s, over 20 years from this node's time, %s",
+			plan.Start.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339)), api.ErrInvalidRequest)
 	}
 	isChecked := map[string]bool{}
 	for _, contact := range request.Contacts {
