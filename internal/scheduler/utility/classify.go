@@ -141,12 +141,15 @@ func (p *planner) queueByGain(c *cohort) {
 	if c.isNewestFirst {
 		gain = roundGain(gain)
 	}
-	p.queueCohort(c, scheduler.ClassGain, reason, gain)
+	restGain := gain
 	if complement != whole && !complement.IsEmpty() {
 		if complementGain := v.computeGain(complement); complementGain > gain {
 			p.queueCohort(c, scheduler.ClassGain, reasonComplement, complementGain)
+			// The complement goes first, so the other pieces add only the rest of the whole copy's gain.
+			restGain = max(gain-(complementGain-gain)*float32(complement.Len())/float32(whole.Len()-complement.Len()), 0)
 		}
 	}
+	p.queueCohort(c, scheduler.ClassGain, reason, restGain)
 	if p.countProtectingPieces(c.files[c.largest]) > 0 {
 		p.queueCohort(c, scheduler.ClassGain, reasonProtection, v.getProtectionGain())
 	}
