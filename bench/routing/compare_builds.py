@@ -5,8 +5,9 @@
     compare_builds.py mixed 11-12 courier-0.4.0 'bin/courier --stays 0.1' 'bin/courier --blind-stays {stay_share}'
 
 A variant is a courier binary and options of its command "simulate". An option may name a key of the previous variant's
-result on the same fleet in braces. The option --wrong-plan is this script's: the plan of an even seed is 7 hours late,
-and in that of an odd seed the relays have exchanged their names. Fleets and results are kept in the work directory, the
+result on the same fleet in braces. Two options are this script's. With --wrong-plan, the plan of an even seed is 7 hours
+late, and in that of an odd seed the relays have exchanged their names. --estimate-load sets "sustained_load" for a deadline
+of 72 hours from up to four runs, where --deadline takes about eight. Fleets and results are kept in the work directory, the
 results by the hash of the binary. Seeds 1 to 10 are for tuning, and those from 11 for reporting.
 """
 
@@ -122,15 +123,37 @@ def run_simulation(command: Sequence[str], fleet: Path, work_directory: Path) ->
     return result
 
 
+def estimate_load(command: Sequence[str], fleet: Path, work_directory: Path) -> float | None:
+    """Return the load at which byte_p99 is 72 hours, by the secant method on logarithms, or None if that is below a load of 0.5."""
+    deadline_s, typical_slope, tolerance = 72 * 3600, 1.6, 0.08
+    points: list[tuple[float, float]] = []  # the logarithms of a load, and of its byte_p99 over the deadline
+    log_load = 0.0
+    while True:
+        options = ["--load", f"{math.exp(log_load):.3f}"] if log_load else []
+        excess = math.log((run_simulation([*command, *options], fleet, work_directory)["byte_p99_s"] or 10 * deadline_s) / deadline_s)
+        points.append((log_load, excess))
+        below, above = [point for point in points if point[1] <= 0], [point for point in points if point[1] > 0]
+        if below and above:
+            (low, low_excess), (high, high_excess) = max(below), min(above)
+            log_load = low - low_excess * (high - low) / (high_excess - low_excess)
+        else:
+            log_load -= excess / typical_slope
+        if abs(excess) < tolerance or len(points) == 4 or math.exp(log_load) < 0.5:
+            return math.exp(log_load) if math.exp(log_load) >= 0.5 else None
+
+
 def run_variant(variant: str, fleet: Future[Path], previous: Future[Result] | None, arguments: argparse.Namespace) -> Result:
     """Simulate one variant. The futures were submitted earlier, so waiting for them cannot deadlock the pool."""
     binary, *options = shlex.split(variant)
     if previous and "{" in variant:
         options = [option.format_map(previous.result()) for option in options]
-    command = [binary, "--merge-below", arguments.merge_below, *(option for option in options if option != "--wrong-plan")]
+    command = [binary, "--merge-below", arguments.merge_below, *(option for option in options if option not in ("--wrong-plan", "--estimate-load"))]
     with tempfile.TemporaryDirectory(dir=arguments.work_directory) as directory:
         scenario = falsify_plan(fleet.result(), Path(directory)) if "--wrong-plan" in options else fleet.result()
-        return run_simulation(command, scenario, arguments.work_directory)
+        result = run_simulation(command, scenario, arguments.work_directory)
+        if "--estimate-load" in options:
+            result["sustained_load"] = estimate_load(command, scenario, arguments.work_directory)
+        return result
 
 
 def run_variants(arguments: argparse.Namespace) -> dict[str, list[Result]]:
