@@ -20,8 +20,6 @@ type valuation struct {
 	queues []holderQueue
 	// ownQueueBytes is the queue of this node after the last cohort.
 	ownQueueBytes float32
-	// riskExponent is the result of [valuation.computeRiskExponent].
-	riskExponent float32
 
 	// The remaining fields describe the cohort of the last call of selectCohort.
 	cohort *cohort
@@ -70,26 +68,10 @@ func (v *valuation) reset(p *parameters, baseReportHours float32, cohorts []coho
 	for i := range cohorts {
 		v.enqueueCohort(&cohorts[i])
 	}
-	v.ownQueueBytes, v.riskExponent = v.queues[v.self].bytes, v.computeRiskExponent(cohorts)
+	v.ownQueueBytes = v.queues[v.self].bytes
 	for i := range v.queues {
 		v.queues[i].bytes = 0
 	}
-}
-
-// computeRiskExponent returns the power to which a station raises the risk of the relays' copies. Under load every holder has a
-// queue, so all look unreliable, but a backup then only delays the first copies that wait. A risk of 1 stays 1, so a file on a
-// vehicle that goes nowhere keeps its rank. With gateways, the booking has a price for that.
-func (v *valuation) computeRiskExponent(cohorts []cohort) float32 {
-	if v.model.Nodes[v.self].Role != fleet.RoleStation || v.hasExits() {
-		return 1
-	}
-	var waitHours float32
-	for i := range cohorts {
-		if c := &cohorts[i]; c.holderCount == 0 && c.demand.Count == c.missingCount && c.priority == manifest.PriorityNormal {
-			waitHours = max(waitHours, c.ageHours)
-		}
-	}
-	return 1 + maxAddedRiskExponent*waitHours*waitHours/(waitHours*waitHours+congestedWaitHours*congestedWaitHours)
 }
 
 func (v *valuation) chooseTrust(node int32) float32 {
@@ -166,7 +148,6 @@ func (v *valuation) selectCohort(c *cohort) {
 	v.wholeRisk = v.computeWholeExitRisk()
 	v.peerIndexes = piece.IndexSet{}
 	v.fragments.reset()
-	relayRisk := certainty
 	for i := range c.members {
 		holder := &c.members[i]
 		if holder.node == v.peer {
@@ -182,16 +163,9 @@ func (v *valuation) selectCohort(c *cohort) {
 			v.fragments.addHolding(holder.indexes, &arrival)
 			continue
 		}
-		risk := &relayRisk
-		if holder.node == v.self {
-			risk = &v.wholeRisk
-		}
 		for k := range arrival {
-			risk[k] *= 1 - arrival[k]
+			v.wholeRisk[k] *= 1 - arrival[k]
 		}
-	}
-	for k, risk := range &relayRisk {
-		v.wholeRisk[k] *= computePower(risk, v.riskExponent)
 	}
 	v.shortfall = v.fragments.computeShortfall(c.missingCount, v.peerIndexes, &v.peerArrival)
 	if v.model.Nodes[v.self].Role == fleet.RoleStation {

@@ -72,9 +72,6 @@ const (
 	// savedContactWeight raises a station's gain by this share for a file that no relay is expected to deliver. Unlike a
 	// backup, such a copy also saves the link time of a later contact.
 	savedContactWeight float32 = 0.9
-	// A station adds up to maxAddedRiskExponent to the exponent of the relays' risk, and half of it once a first copy has
-	// waited congestedWaitHours. journal/where-the-tail-goes.md has the effect.
-	maxAddedRiskExponent, congestedWaitHours float32 = 3, 12
 	// bulkWeight is the cost of a bulk file's latency, relative to a normal file's.
 	bulkWeight float32 = 0.2
 	// protectionWeight is the gain of a byte that works towards a file's loss tolerance, relative to a first copy.
