@@ -9,10 +9,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/format/wire"
+	"courier/internal/station/store/ingest"
 )
 
 const (
-	// acceptConcurrency is the number of files of one request that are in
+	// acceptConcurrency limits the files of one request that are in
 	// acceptance at once, and so can share a group commit.
 	acceptConcurrency = 512
 	// progressStepBytes is the distance between the progress events of a file.
@@ -84,6 +85,7 @@ func acceptFiles(ctx context.Context, node Node, request SendRequest, emit func(
 	}
 	remaining := acceptShortFiles(ctx, node, request, emit)
 	group, groupContext := errgroup.WithContext(ctx)
+	throttle := ingest.NewThrottle()
 	var startedCount atomic.Int64
 	for range min(acceptConcurrency, len(remaining)) { // A goroutine for each file would grow a new stack each time.
 		group.Go(func() (err error) {
@@ -92,7 +94,11 @@ func acceptFiles(ctx context.Context, node Node, request SendRequest, emit func(
 				if err = groupContext.Err(); err != nil || position >= len(remaining) {
 					break
 				}
-				err = acceptFile(groupContext, node, request, remaining[position], emit)
+				index, sizeBytes := remaining[position], int64(-1)
+				if index < len(request.Sizes) {
+					sizeBytes = request.Sizes[index]
+				}
+				err = throttle.RunAcceptance(groupContext, sizeBytes, func() error { return acceptFile(groupContext, node, request, index, emit) })
 			}
 			return err
 		})

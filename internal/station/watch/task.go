@@ -13,6 +13,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	stationstore "courier/internal/station/store"
+	"courier/internal/station/store/ingest"
 	"courier/internal/storage/vfs"
 )
 
@@ -35,8 +36,13 @@ type workQueue struct {
 	files                       []queuedFile
 	workerCount, maxWorkerCount int
 	burstWorkerCount            int
+	throttle                    ingest.Throttle
 	// isSlow ends the bursts until the files are replaced.
 	isSlow bool
+}
+
+func newWorkQueue(maxWorkerCount int) workQueue {
+	return workQueue{maxWorkerCount: maxWorkerCount, throttle: ingest.NewThrottle()}
 }
 
 type queuedFile struct {
@@ -143,7 +149,7 @@ func (w *Watcher) drainQueue(ctx context.Context, queue *workQueue) {
 		w.startWorkers(ctx, queue)
 		t := task{Watcher: w, file: *tracked, startedAt: w.getTime()}
 		w.mutex.Unlock()
-		err := t.runAction(ctx)
+		err := queue.throttle.RunAcceptance(ctx, t.file.sizeBytes, func() error { return t.runAction(ctx) })
 		w.mutex.Lock()
 		w.setBusy(file, false)
 		tracked.action = actionNone

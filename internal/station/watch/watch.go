@@ -145,9 +145,9 @@ func New(options Options) (*Watcher, error) {
 	w := &Watcher{
 		options: options, rules: rules, ignoreRules: ignoreRules, source: NewTimeoutFS(options.FS), closes: options.FS.MonitorCloses(),
 		superseded: map[fingerprint]*stationstore.File{}, unmounted: map[string]bool{},
-		urgentQueue:  workQueue{maxWorkerCount: maxWorkerCount},
-		queue:        workQueue{maxWorkerCount: maxWorkerCount},
-		archiveQueue: workQueue{maxWorkerCount: maxArchiveWorkerCount},
+		urgentQueue:  newWorkQueue(maxWorkerCount),
+		queue:        newWorkQueue(maxWorkerCount),
+		archiveQueue: newWorkQueue(maxArchiveWorkerCount),
 	}
 	w.increments.signal, w.scanRequest, w.saveRequest = concurrency.NewSignal(), concurrency.NewSignal(), concurrency.NewSignal()
 	w.overflow.limits = defaultLimits
