@@ -55,6 +55,9 @@ func (s *Service) AcceptShortFiles(ctx context.Context, request api.SendRequest,
 			if isSlow.Load() {
 				return
 			}
+			for _, file := range b.files {
+				s.prepareSend(file.Path)
+			}
 			if s.store.AcceptBurst(ctx, common, b.files) {
 				isSlow.Store(true)
 			}
@@ -88,7 +91,7 @@ func (s *Service) measureSources(sources []api.Source) (sizes []int64) {
 func countBurstSlots() int64 { return int64(min(runtime.GOMAXPROCS(0), maxConcurrentBursts) + 2) }
 
 // divideShortSources returns the first singleCount short sources of request and bursts of the others, or nothing if those are few.
-func divideShortSources(request api.SendRequest, singleCount int, mayBeDuplicate bool) (singleIndexes []int, bursts []burst) {
+func divideShortSources(request api.SendRequest, singleCount int, mayHaveVersion bool) (singleIndexes []int, bursts []burst) {
 	var burstBytes int64
 	for index, sizeBytes := range request.Sizes[:min(len(request.Sizes), len(request.Sources))] {
 		if sizeBytes < 0 || sizeBytes > store.MaxBurstFileBytes {
@@ -101,7 +104,7 @@ func divideShortSources(request api.SendRequest, singleCount int, mayBeDuplicate
 			bursts, burstBytes = append(bursts, burst{}), sizeBytes
 		}
 		last, source := &bursts[len(bursts)-1], request.Sources[index]
-		last.files = append(last.files, store.BurstFile{SourcePath: string(source.SourcePath), Path: string(source.Path), SizeBytes: sizeBytes, MayBeDuplicate: mayBeDuplicate})
+		last.files = append(last.files, store.BurstFile{SourcePath: string(source.SourcePath), Path: string(source.Path), SizeBytes: sizeBytes, MayHaveVersion: mayHaveVersion})
 		last.indexes = append(last.indexes, index)
 	}
 	if len(bursts) == 0 || len(bursts[0].files) < minBurstCount {

@@ -55,9 +55,7 @@ func (s *Service) acceptSource(ctx context.Context, source api.Source, options a
 	}
 	request.SourcePath, request.Path = string(source.SourcePath), string(source.Path)
 	defer s.startActivity(&s.sends.acceptingCount)()
-	for _, watcher := range s.watchers {
-		watcher.PrepareSend(string(source.Path))
-	}
+	s.prepareSend(request.Path)
 	result, err := accept(request)
 	if err == nil && result.IsDatabase {
 		err = store.ClearSidecars(ctx, s.store, request, &result.File)
@@ -78,6 +76,12 @@ func (s *Service) acceptSource(ctx context.Context, source api.Source, options a
 		return api.File{}, err
 	}
 	return s.finishAcceptance(request, &result), nil
+}
+
+func (s *Service) prepareSend(path string) {
+	for _, watcher := range s.watchers {
+		watcher.PrepareSend(path)
+	}
 }
 
 // finishAcceptance counts and describes the result of request.

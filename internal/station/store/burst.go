@@ -16,7 +16,7 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// A burst is many short files with new paths that one goroutine accepts as members. They share the locks, the lookups, the
+// A burst is many short files that one goroutine accepts as members. They share the locks, the lookups, the
 // reservation and the commit, which for one file cost several times its read. journal/bursts.md has the measurements.
 
 const (
@@ -35,13 +35,14 @@ type BurstFile struct {
 	SizeBytes int64
 	// IsExpected, unless it is nil, must be true of the stamp under which the file is read.
 	IsExpected func(vfs.Stamp) bool
-	// MayBeDuplicate also lets the burst recognize a file that was accepted earlier.
-	MayBeDuplicate bool
+	// MayHaveVersion also lets the burst take a file whose path has a version, as a duplicate or as the next one.
+	MayHaveVersion bool
 
 	// Accepted is set by [Station.AcceptBurst] once the file is durable. IsDuplicate is [Result.IsDuplicate].
 	Accepted    *File
 	IsDuplicate bool
-	isNew       bool // the path has no version
+	isNew       bool  // the path has no version
+	latest      *File // set for a later version
 }
 
 // AcceptBurst is [Station.Accept] for as many of files as need nothing but a copy or a comparison. They have the other fields of common, and
@@ -67,7 +68,7 @@ func (s *Station) AcceptBurst(ctx context.Context, common Request, files []Burst
 	selected := make([]*BurstFile, 0, len(files))
 	for _, index := range indexes {
 		file := &files[index]
-		if file.isNew = isNew[index]; (file.isNew && admitsMembers || !file.isNew && file.MayBeDuplicate && !common.Again) && manifest.ValidatePath(file.Path) == nil {
+		if file.isNew = isNew[index]; (file.isNew && admitsMembers || !file.isNew && file.MayHaveVersion) && manifest.ValidatePath(file.Path) == nil {
 			selected = append(selected, file)
 		}
 	}
@@ -87,8 +88,7 @@ func (s *Station) AcceptBurst(ctx context.Context, common Request, files []Burst
 	burst := s.inputs.ReadBurst(common.FS, shortSources)
 	defer burst.Release()
 	for index, content := range burst.Contents {
-		if file := selected[index]; !file.isNew && content.Info != nil {
-			s.compareBurstFile(ctx, common, file, content)
+		if file := selected[index]; !file.isNew && content.Info != nil && (!s.compareBurstFile(ctx, common, file, content) || !admitsMembers) {
 			burst.Contents[index].Info = nil
 		}
 	}
@@ -96,12 +96,17 @@ func (s *Station) AcceptBurst(ctx context.Context, common Request, files []Burst
 	return len(burst.Contents) < len(selected)
 }
 
-func (s *Station) compareBurstFile(ctx context.Context, request Request, file *BurstFile, content ingest.ShortContent) {
+// compareBurstFile accepts a duplicate. It reports whether the file is instead a later version that needs nothing but a copy.
+func (s *Station) compareBurstFile(ctx context.Context, request Request, file *BurstFile, content ingest.ShortContent) (needsCopy bool) {
 	request.SourcePath, request.Path = file.SourcePath, file.Path
 	a := &acceptance{Input: content.NewInput(ctx, request)}
-	if isDuplicate, err := s.compareWithLatest(a); isDuplicate && err == nil {
+	isDuplicate, err := s.compareWithLatest(a)
+	if isDuplicate && err == nil {
 		file.Accepted, file.IsDuplicate = &a.latest, true
 	}
+	file.latest = &a.latest
+	isPlain := a.lost == nil && a.DataSet == "" && a.Priority == request.Priority && a.LossTolerance == request.LossTolerance
+	return err == nil && !isDuplicate && isPlain && s.countIncrements() == 0
 }
 
 // SelectNewPaths reports for most of paths that [Station.GetLatest] has no result, and for no others. It asks in the same order.
@@ -164,6 +169,9 @@ func (s *Station) storeBurst(ctx context.Context, common Request, files []*Burst
 				continue
 			}
 			in.SourcePath, in.Path, in.Info = files[index].SourcePath, files[index].Path, content.Info
+			if a.latest = (File{}); files[index].latest != nil {
+				a.latest = *files[index].latest
+			}
 			entries, stored = append(entries, s.encodeMember(a, encoder, content.Data, payloads)), append(stored, files[index])
 		}
 	})

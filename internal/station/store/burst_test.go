@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/vfs"
 )
@@ -115,22 +116,28 @@ func TestFaultsDuringABurst(t *testing.T) {
 	})
 }
 
-func TestBurstRecognizesOnlyUnchangedDuplicates(t *testing.T) {
+func TestBurstTellsDuplicatesFromLaterVersions(t *testing.T) {
 	f := newMemberFixture(t)
 	settled, pending := f.acceptMembers("settled", 1, 100)[0], f.acceptMembers("pending", 2, 100)[0]
 	f.acknowledgeFiles(settled)
+	previous, err := f.GetLatest("pending-001")
+	requireNoError(t, err)
 	f.writeSources(100, "new")
-	requireNoError(t, writeSource(f.memory, "pending-001", generateContent("other", 100)))
+	f.contents["pending-001"] = generateContent("other", 100)
+	requireNoError(t, writeSource(f.memory, "pending-001", f.contents["pending-001"]))
 	files := newBurst(f.contents, "settled-000", "pending-000", "pending-001", "new")
 	for index := range files {
-		files[index].MayBeDuplicate = true
+		files[index].MayHaveVersion = true
 	}
-	f.requireBurstResult(files, "settled-000", "pending-000", "new")
+	f.requireBurstResult(files, "settled-000", "pending-000", "pending-001", "new")
+	if latest, err := f.GetLatest("pending-001"); err != nil || files[2].IsDuplicate || latest.ID != files[2].Accepted.ID || latest.Version <= previous.Version {
+		t.Errorf("GetLatest = %+v, %v, expected a version after %d with the ID %s", latest, err, previous.Version, files[2].Accepted.ID)
+	}
 	if files[0].Accepted.ID != settled.ID || files[1].Accepted.ID != pending.ID || !files[0].IsDuplicate || !files[1].IsDuplicate || files[3].IsDuplicate {
 		t.Errorf("files = %+v, expected duplicates of %s and %s, and a new file", files, settled.ID, pending.ID)
 	}
-	files[1].Accepted = nil
-	if f.AcceptBurst(t.Context(), Request{LossTolerance: 9}, files[1:2]); files[1].Accepted != nil {
-		t.Errorf("a burst returned %+v, expected it to leave a file whose loss tolerance rises", files[1].Accepted)
+	files = []BurstFile{{SourcePath: files[1].SourcePath, Path: files[1].Path, SizeBytes: 100, MayHaveVersion: true}}
+	if f.AcceptBurst(t.Context(), Request{Priority: manifest.PriorityBulk, LossTolerance: 9}, files); files[0].Accepted != nil {
+		t.Errorf("a burst returned %+v, expected it to leave a file that keeps its higher priority", files[0].Accepted)
 	}
 }
