@@ -1,7 +1,6 @@
 package forecast
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -53,7 +52,7 @@ type candidate struct {
 // findAnalogs weights the past moments that resemble the last visit of n. It then applies Bayes' rule:
 // a replay keeps its weight only if the fixed nodes' reports do not contradict it. So a vehicle that is
 // overdue is left with the analogs in which it stalls.
-func (m *Model) findAnalogs(n *Node) {
+func (m *Model) findAnalogs(n *Node, distances []float32) {
 	first := len(m.analogs)
 	var priorWeight, cumulativeWeight float32
 	addAnalog := func(a analog, kind analogKind, weight float32) {
@@ -63,7 +62,7 @@ func (m *Model) findAnalogs(n *Node) {
 	}
 	// The silence of a vehicle with a short history suggests an unknown route rather than a stall.
 	familiarity := float32(len(n.events)) / float32(len(n.events)+custody.MaxVisitCount/8)
-	minDistance := m.collectCandidates(n)
+	minDistance := m.collectCandidates(n, distances)
 	for _, c := range m.candidates {
 		if c.distance < minDistance+maxExcessDistance {
 			weight := approximateExp(minDistance - c.distance)
@@ -81,12 +80,13 @@ func (m *Model) findAnalogs(n *Node) {
 }
 
 // collectCandidates fills m.candidates for n, and returns the smallest distance among them.
-func (m *Model) collectCandidates(n *Node) (minDistance float32) {
+func (m *Model) collectCandidates(n *Node, distances []float32) (minDistance float32) {
 	last := &n.events[len(n.events)-1]
 	m.candidates, minDistance = m.candidates[:0], math.MaxFloat32/2
-	var buffer [maxDonorCount]candidate
+	var buffer [maxDonorCount]donor
 	donorCount := min(donorEventCount*len(m.Nodes)/len(m.events), maxDonorCount)
-	for _, c := range m.selectDonors(n, buffer[:0:donorCount]) {
+	for _, selected := range selectDonors(distances, buffer[:0:donorCount]) {
+		c := candidate{analog{donor: m.vehicles[selected.index]}, selected.distance}
 		for i := range c.donor.events {
 			e := &c.donor.events[i]
 			if e.state.anchor != last.state.anchor || e == last {
@@ -106,19 +106,25 @@ func (m *Model) collectCandidates(n *Node) (minDistance float32) {
 	return minDistance
 }
 
-// selectDonors fills the capacity of donors with the vehicles that are most similar to n, n included.
-func (m *Model) selectDonors(n *Node, donors []candidate) []candidate {
-	for i := range m.Nodes {
-		if other := &m.Nodes[i]; other.isVehicle() {
-			c := candidate{analog{donor: other}, measureVehicleDistance(n, other)}
-			if len(donors) > 0 && len(donors) == cap(donors) && c.distance > donors[len(donors)-1].distance {
-				continue
-			}
-			position, _ := slices.BinarySearchFunc(donors, c, func(a, b candidate) int { return cmp.Compare(a.distance, b.distance) })
-			if position < cap(donors) {
-				donors = slices.Insert(donors[:min(len(donors), cap(donors)-1)], position, c)
-			}
+// donor is a vehicle, as an index into scratch.vehicles, with its distance from another.
+type donor struct {
+	index    int32
+	distance float32
+}
+
+// selectDonors fills the capacity of donors with the vehicles that have the smallest distances. The later of equal ones comes first.
+func selectDonors(distances []float32, donors []donor) []donor {
+	for index, distance := range distances {
+		if len(donors) < cap(donors) {
+			donors = donors[:len(donors)+1]
+		} else if len(donors) == 0 || distance > donors[len(donors)-1].distance {
+			continue
 		}
+		position := len(donors) - 1
+		for ; position > 0 && donors[position-1].distance >= distance; position-- {
+			donors[position] = donors[position-1]
+		}
+		donors[position] = donor{int32(index), distance}
 	}
 	return donors
 }

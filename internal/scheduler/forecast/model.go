@@ -10,6 +10,7 @@ package forecast
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -102,15 +103,34 @@ type Model struct {
 	isPartial bool
 	peer      fleet.NodeID
 
-	now        fleet.Time
-	indexes    map[fleet.NodeID]int32
-	events     []event
+	now     fleet.Time
+	indexes map[fleet.NodeID]int32
+	events  []event
+	cycle   dailyCycle
+	// scratch is nil outside [Model.EstimateReach].
+	*scratch
+	plans []planIndex
+	calls []call
+}
+
+// scratch is the memory for sampling, which is most of that of a model. The nodes of a simulation share it.
+type scratch struct {
 	analogs    []analog
 	candidates []candidate
-	cycle      dailyCycle
 	sampler    sampler
-	plans      []planIndex
-	calls      []call
+	// vehicles has the nodes that move, and distances the result of measureVehicleDistance for each pair of them.
+	vehicles  []*Node
+	distances []float32
+}
+
+var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+
+func (m *Model) releaseScratch() {
+	for i := range m.Nodes {
+		m.Nodes[i].analogs = nil
+	}
+	scratchPool.Put(m.scratch)
+	m.scratch = nil
 }
 
 // Fit replaces the model with what s knows at now. The model includes peer even if it has no profile yet.
@@ -143,15 +163,15 @@ func (m *Model) Release() {
 
 // fitAnalogs prepares the model for sampling, which takes most of the time of a fit.
 func (m *Model) fitAnalogs() {
+	m.scratch = scratchPool.Get().(*scratch)
 	m.fitTrips()
 	m.fitPlans(max(m.Stretch, 1) * Horizons[len(Horizons)-1])
 	m.fitDailyCycle()
 	m.describeVehicles()
 	m.analogs = m.analogs[:0]
-	for i := range m.Nodes {
-		if n := &m.Nodes[i]; n.isVehicle() {
-			m.findAnalogs(n)
-		}
+	m.compareVehicles()
+	for index, n := range m.vehicles {
+		m.findAnalogs(n, m.distances[index*len(m.vehicles):][:len(m.vehicles)])
 	}
 }
 

@@ -50,6 +50,7 @@ type sampledReach struct {
 func (m *Model) EstimateReach(random *rand.Rand, sampleCount int, excluded [2]int32) {
 	m.Stretch = cmp.Or(m.nextStretch, 1)
 	m.fitAnalogs()
+	defer m.releaseScratch()
 	m.findExits()
 	sample := make([]sampledReach, len(m.Nodes))
 	for index := range sampleCount {

@@ -1,6 +1,10 @@
 package forecast
 
-import "math"
+import (
+	"math"
+	"math/bits"
+	"slices"
+)
 
 // A distance is the negative logarithm of a similarity. Each constant is the distance that one
 // difference adds. A factor of two in any of them changes the latency by less than the noise between
@@ -34,6 +38,8 @@ type state struct {
 type routeSummary struct {
 	// labelShares has the share of the visits for each group, and then for each fixed node.
 	labelShares [2 * groupCount]float32
+	// labels has a bit for each share that is not zero.
+	labels uint32
 	// logInterval is the binary logarithm of the mean time between visits.
 	logInterval float32
 }
@@ -92,6 +98,7 @@ func (n *Node) summarizeRoute(shareIndexes []int32) {
 	recent := n.listRecentEvents()
 	for i := range recent { // the weights rise linearly, and add up to 1
 		n.route.labelShares[shareIndexes[recent[i].peer]] += float32(2*i+1) / float32(len(recent)*len(recent))
+		n.route.labels |= 1 << shareIndexes[recent[i].peer]
 	}
 	spanHours := n.reportHours - recent[0].startHours
 	if len(recent) == len(n.events) { // the silence since the report is much of what is known
@@ -114,13 +121,31 @@ func (m *Model) measureEventDistance(a, b *event) float32 {
 	return distance
 }
 
-func measureVehicleDistance(a, b *Node) float32 {
-	if a == b {
-		return 0
+// compareVehicles sets m.vehicles and m.distances.
+func (m *Model) compareVehicles() {
+	m.vehicles = m.vehicles[:0]
+	for i := range m.Nodes {
+		if n := &m.Nodes[i]; n.isVehicle() {
+			m.vehicles = append(m.vehicles, n)
+		}
 	}
+	count := len(m.vehicles)
+	m.distances = slices.Grow(m.distances[:0], count*count)[:count*count]
+	for i, a := range m.vehicles {
+		m.distances[i*count+i] = 0
+		for j, b := range m.vehicles[:i] {
+			distance := measureVehicleDistance(a, b)
+			m.distances[i*count+j], m.distances[j*count+i] = distance, distance
+		}
+	}
+}
+
+// measureVehicleDistance is symmetric. It skips the labels that neither vehicle has, which are most.
+func measureVehicleDistance(a, b *Node) float32 {
 	var shareDifference float32
-	for i, share := range &a.route.labelShares {
-		shareDifference += abs(share - b.route.labelShares[i])
+	for labels := a.route.labels | b.route.labels; labels != 0; labels &= labels - 1 {
+		label := bits.TrailingZeros32(labels) % len(a.route.labelShares)
+		shareDifference += abs(a.route.labelShares[label] - b.route.labelShares[label])
 	}
 	distance := vehicleDistance + mismatchDistance*shareDifference + octaveDistance*abs(a.route.logInterval-b.route.logInterval)
 	if a.profile.VehicleKind != b.profile.VehicleKind {
