@@ -123,7 +123,7 @@ func (c *Contact) releaseCommitted(s *node.State) (isStored bool) {
 func (c *Contact) findOwnIndexes(ledger *custody.Ledger, offer receivedOffer) piece.IndexSet {
 	chunk, offset := custody.LocateFile(offer.manifest.ID)
 	if holdings := ledger.GetHoldings(c.node.Identity.ID, chunk); holdings != nil {
-		return holdings.Find(offset).Indexes
+		return holdings.FindIndexes(offset)
 	}
 	return piece.IndexSet{}
 }

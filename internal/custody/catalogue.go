@@ -111,13 +111,8 @@ func (l *Ledger) IterateMentionedFiles(station fleet.NodeID) iter.Seq[manifest.F
 	records, settled := l.ListCatalogueRecords(), l.Settled()
 	staged := findBaseRequest[StagedFiles](l, station).Files.SelectStation(station).Subtract(settled)
 	for node, profile := range l.Profiles() {
-		if profile.Role != fleet.RoleBase {
-			continue
-		}
-		for key, record := range l.authorByID[node].subjectHints {
-			if key.subject.Station == station {
-				records = append(records, record)
-			}
+		if f := l.authorByID[node].findFeed(station); profile.Role == fleet.RoleBase && f != nil {
+			records = slices.AppendSeq(records, f.iterateRecords)
 		}
 	}
 	return func(yield func(manifest.FileID) bool) {

@@ -3,10 +3,10 @@ package custody
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"slices"
 
 	"courier/internal/fleet"
+	"courier/internal/format/piece"
 )
 
 // author is the hints of one node's newest known incarnation.
@@ -14,10 +14,12 @@ type author struct {
 	id          fleet.NodeID
 	incarnation Incarnation
 	feeds       []*feed // ascending by station
-	// subjectHints indexes the hints that have a subject. Most authors have only reports, and it is then nil.
+	// subjectHints indexes the hints that have a subject, except holdings. It is nil if there are none.
 	subjectHints map[hintKey]*Record
-	reports      *feed    // the feed about station 0, or nil
-	profile      *Profile // the one in reports, which is read far more often than the others
+	reports      *feed // the feed about station 0, or nil
+	// reportKinds has the kinds of the hints without a subject. Most lookups are for an absent one.
+	reportKinds piece.IndexSet
+	profile     *Profile // the one in reports, which is read far more often than the others
 	// hasRefused reports that this node has skipped or dropped a hint since it last had room for those of the author.
 	hasRefused bool
 	hintBytes  int // zero for this node, whose hints have no limit
@@ -39,11 +41,19 @@ func getHintKey(record *Record) hintKey {
 }
 
 // findHint returns nil if there is none.
+func (l *Ledger) findHint(a *author, key hintKey) *Record {
+	if key.kind == KindHoldings {
+		return l.findHoldings(a.id, key.subject)
+	}
+	return a.findHint(key)
+}
+
+// findHint is [Ledger.findHint] for any kind but holdings.
 func (a *author) findHint(key hintKey) *Record {
 	if key.subject != (Chunk{}) {
 		return a.subjectHints[key]
 	}
-	if a.reports != nil {
+	if a.reportKinds.Contains(uint8(key.kind)) {
 		for _, entry := range a.reports.entries {
 			if entry.record.kind == key.kind && entry.record.Body.(Hint).Subject() == key.subject {
 				return entry.record
@@ -106,7 +116,7 @@ func (l *Ledger) GetEpoch() fleet.Epoch { return l.self.incarnation.Epoch }
 // GetHint returns a node's hint of one kind and subject, or nil.
 func (l *Ledger) GetHint(node fleet.NodeID, kind Kind, subject Chunk) Body {
 	if a := l.authorByID[node]; a != nil {
-		if record := a.findHint(hintKey{subject, kind}); record != nil {
+		if record := l.findHint(a, hintKey{subject, kind}); record != nil {
 			return record.Body
 		}
 	}
@@ -120,19 +130,6 @@ func (l *Ledger) GetProfile(node fleet.NodeID) *Profile {
 	}
 	return nil
 }
-
-// GetHoldings returns what a node stores of a chunk, or nil.
-func (l *Ledger) GetHoldings(node fleet.NodeID, chunk Chunk) *Holdings {
-	holdings, _ := l.GetHint(node, KindHoldings, chunk).(*Holdings)
-	return holdings
-}
-
-// ListHolders returns every node's [Holdings] of a chunk, including this node's. The slice is
-// immutable: a change of the chunk replaces it.
-func (l *Ledger) ListHolders(chunk Chunk) []*Record { return l.holders[chunk] }
-
-// HeldChunks iterates, in no fixed order, over the chunks that have holders.
-func (l *Ledger) HeldChunks() iter.Seq[Chunk] { return maps.Keys(l.holders) }
 
 // Profiles iterates over the known profiles, including this node's, in ascending order of ID.
 func (l *Ledger) Profiles() iter.Seq2[fleet.NodeID, *Profile] {
@@ -149,40 +146,6 @@ func (l *Ledger) Profiles() iter.Seq2[fleet.NodeID, *Profile] {
 func (l *Ledger) Publish(hint Hint) {
 	l.counter++
 	l.storeHint(l.self, newRecord(l.self.id, Version{l.self.incarnation, l.counter}, hint, l.signer), hint)
-}
-
-// PublishHoldings publishes what this node stores of a chunk, unless that is unchanged. files ascend by offset.
-func (l *Ledger) PublishHoldings(chunk Chunk, files []Holding) {
-	previous := l.GetHoldings(l.self.id, chunk)
-	if previous.hasFiles(files) {
-		return
-	}
-	holdings := NewHoldings(chunk, files)
-	if previous != nil {
-		holdings.maxOffset = max(holdings.maxOffset, previous.maxOffset)
-	}
-	l.Publish(holdings)
-}
-
-// compactHoldings returns the form in which the ledger keeps record: holdings lose their encoding, and share their outlines.
-func (l *Ledger) compactHoldings(record *Record) *Record {
-	holdings, isHoldings := record.Body.(*Holdings)
-	if !isHoldings || record.isCompact() {
-		return record
-	}
-	table := l.outlines[holdings.Chunk]
-	if table == nil {
-		table = &outlineTable{}
-		l.outlines[holdings.Chunk] = table
-	}
-	return record.compact(table.shareOutlines(holdings))
-}
-
-// releaseOutlines forgets the table of a chunk that has no holder.
-func (l *Ledger) releaseOutlines(chunk Chunk) {
-	if l.holders[chunk] == nil {
-		delete(l.outlines, chunk)
-	}
 }
 
 func (l *Ledger) mergeHint(record *Record, hint Hint) {
@@ -277,12 +240,12 @@ func (l *Ledger) resetAuthor(a *author, incarnation Incarnation) {
 
 func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
 	key := getHintKey(record)
-	previous := a.findHint(key)
+	previous := l.findHint(a, key)
 	if previous != nil && previous.Version.Counter >= record.Version.Counter {
 		return
 	}
 	if record = l.compactHoldings(record); key.kind == KindHoldings {
-		defer l.releaseOutlines(key.subject)
+		defer l.releaseHolders(key.subject)
 	}
 	f := l.ensureFeed(a, key.subject.Station)
 	if f == nil || a != l.self && !l.reserveSpace(a, previous, record) {
@@ -318,7 +281,12 @@ func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
 		a.hintBytes, l.hintBytes = a.hintBytes+addedBytes, l.hintBytes+addedBytes
 	}
 	switch {
+	case key.kind == KindHoldings:
+		l.indexHoldings(a.id, key.subject, added)
+	case key.subject == Chunk{} && added == nil:
+		a.reportKinds.Remove(uint8(key.kind))
 	case key.subject == Chunk{}:
+		a.reportKinds.Add(uint8(key.kind))
 	case added == nil:
 		if delete(a.subjectHints, key); len(a.subjectHints) == 0 {
 			a.subjectHints = nil
@@ -342,16 +310,6 @@ func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
 		previous := a.profile
 		a.profile, _ = l.GetHint(a.id, KindProfile, Chunk{}).(*Profile)
 		l.indexProfile(a, previous)
-	}
-	if key.kind == KindHoldings {
-		holders := slices.DeleteFunc(slices.Clone(l.holders[key.subject]), func(r *Record) bool { return r == removed })
-		if added != nil {
-			holders = append(holders, added)
-		}
-		if l.holders[key.subject] = holders; len(holders) == 0 {
-			delete(l.holders, key.subject)
-			l.releaseOutlines(key.subject)
-		}
 	}
 	l.notifyWatchers(removed, added)
 }

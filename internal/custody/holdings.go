@@ -143,20 +143,54 @@ func (h *Holdings) GetOutline(offset uint8) Outline { return h.outlines[offset] 
 
 // getHolding returns the file at offset, which index others precede.
 func (h *Holdings) getHolding(index int, offset uint8) Holding {
-	file, entry := Holding{Offset: offset, Outline: h.outlines[offset]}, h.entries[min(index, len(h.entries)-1)]
-	if entry.count > 0 {
-		file.Indexes = piece.NewIndexRange(entry.first, int(entry.count))
-	} else {
-		file.Indexes, file.ExtraCount = h.irregular[entry.first].indexes, h.irregular[entry.first].extraCount
+	entry := h.entries[min(index, len(h.entries)-1)]
+	file := Holding{Indexes: h.getIndexes(entry), Offset: offset, Outline: h.outlines[offset]}
+	if entry.count == 0 {
+		file.ExtraCount = h.irregular[entry.first].extraCount
 	}
 	return file
+}
+
+func (h *Holdings) getIndexes(entry holdingEntry) piece.IndexSet {
+	switch end := int(entry.first) + int(entry.count); {
+	case entry.count == 0:
+		return h.irregular[entry.first].indexes
+	case end < len(indexesBelow):
+		return indexesBelow[end].Subtract(indexesBelow[entry.first])
+	}
+	return piece.NewIndexRange(entry.first, int(entry.count))
+}
+
+// indexesBelow[n] has the indexes that are less than n.
+var indexesBelow = func() (sets [ChunkSize + 1]piece.IndexSet) {
+	for end := range sets {
+		sets[end] = piece.NewIndexRange(0, end)
+	}
+	return sets
+}()
+
+// FindIndexes returns the Indexes of [Holdings.Find], without reading the outlines.
+func (h *Holdings) FindIndexes(offset uint8) piece.IndexSet {
+	if h == nil || !h.offsets.Contains(offset) {
+		return piece.IndexSet{}
+	}
+	return h.getIndexes(h.entries[min(h.countFilesBefore(offset), len(h.entries)-1)])
+}
+
+func (h *Holdings) countFilesBefore(offset uint8) int {
+	return h.offsets.Intersect(indexesBelow[offset]).Len()
 }
 
 func (h *Holdings) hasFiles(files []Holding) bool {
 	if h == nil || h.offsets.Len() != len(files) {
 		return h == nil && len(files) == 0
 	}
-	return !slices.ContainsFunc(files, func(file Holding) bool { return !h.offsets.Contains(file.Offset) || h.Find(file.Offset) != file })
+	for index, file := range files {
+		if !h.offsets.Contains(file.Offset) || h.getHolding(index, file.Offset) != file {
+			return false
+		}
+	}
+	return true
 }
 
 // AddHoldings returns a copy of h that also has the indexes in files. h may be nil.
@@ -184,7 +218,7 @@ func (h *Holdings) Find(offset uint8) Holding {
 	if h == nil || !h.offsets.Contains(offset) {
 		return Holding{Offset: offset}
 	}
-	return h.getHolding(h.offsets.CountBelow(offset), offset)
+	return h.getHolding(h.countFilesBefore(offset), offset)
 }
 
 // Kind implements [Body].

@@ -14,7 +14,7 @@ func (l *Ledger) HasHint(record *Record) bool {
 	if l.self.hasRole(fleet.RoleBase) && (a.hasRole(fleet.RoleBase) || isObsolete && hint.Kind() == KindCatalogue) {
 		return false
 	}
-	if stored := a.findHint(getHintKey(record)); stored != nil {
+	if stored := l.findHint(a, getHintKey(record)); stored != nil {
 		return record.Version.Counter <= stored.Version.Counter
 	}
 	return isObsolete

@@ -168,6 +168,30 @@ func TestLedgerOfALargeFleetForgetsWhatNoLongerConcernsIt(t *testing.T) {
 	}
 }
 
+func TestVehicleForgetsTheAcksOfAStationThatItNoLongerCarriesAndGetsThemAgain(t *testing.T) {
+	f := buildLargeFleet(t, maxMediumFleetCount+1)
+	vehicle, own, carried := f.relays[0], manifest.FileID{Station: firstTestStationID}, manifest.FileID{Station: f.stations[1].self.id}
+	expired := manifest.FileID{Station: carried.Station, Epoch: 2}
+	holdChunks(vehicle, carried.Station, 1, onePiece)
+	f.base.Acknowledge(NewIDRange(carried, 2))
+	runContact(t, f.gateway, f.base)
+	runContact(t, vehicle, f.gateway)
+	for step, isExpected := range []bool{true, false} {
+		vehicle.PruneHints(fleet.Time(step+1) * pruneIntervalSeconds)
+		f.gateway.PruneHints(fleet.Time(step+1) * pruneIntervalSeconds)
+		if vehicle.IsSettled(carried) != isExpected || (vehicle.CountUnsettlings() == 0) != isExpected {
+			t.Errorf("step %d: the file is settled: %t, after %d unsettlings, expected %t", step, vehicle.IsSettled(carried), vehicle.CountUnsettlings(), isExpected)
+		}
+	}
+	if !vehicle.IsSettled(own) || !vehicle.IsSettled(expired) || !f.gateway.IsSettled(carried) {
+		t.Error("the vehicle has forgotten an ack of its own station or an expiry, or the gateway an ack")
+	}
+	vehicle.PublishHoldings(Chunk(carried), onePiece)
+	if runContact(t, vehicle, f.gateway); !vehicle.IsSettled(carried) {
+		t.Error("the vehicle does not get the ack again")
+	}
+}
+
 func TestSmallFleetForgetsNothing(t *testing.T) {
 	base, _, relays := buildFleet(t, 2)
 	runContact(t, relays[0], relays[1])

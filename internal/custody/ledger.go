@@ -37,8 +37,7 @@ type Ledger struct {
 	index      authorIndex
 	// requesters have had a baseRequest, and queriers a [PieceQuery]. Both ascend by ID.
 	requesters, queriers []*author
-	holders              map[Chunk][]*Record
-	outlines             map[Chunk]*outlineTable
+	holders              map[Chunk]*chunkHolders
 	inherited            map[hintKey]*Record   // the hints of earlier runs that this run has published again
 	hasChangedRequest    map[fleet.NodeID]bool // by station, apart from marks
 	requests             requestIndex
@@ -53,8 +52,11 @@ type Ledger struct {
 	knownRoster    rosterState
 	// scopeRevision is positive, and increases when a contact may have come to concern another station.
 	scopeRevision uint64
-	// prunedAt is the time at which [Ledger.PruneHints] last acted.
-	prunedAt fleet.Time
+	// prunedAt is the time at which [Ledger.PruneHints] last acted, and unneededAcks has the acks that it may forget next.
+	prunedAt     fleet.Time
+	unneededAcks IDSet
+	// unsettledCount increases whenever files may have left [Ledger.Settled].
+	unsettledCount uint64
 
 	// FindRole returns the role in the certificate of node, or 0. It is set before the first merge.
 	FindRole func(node fleet.NodeID) fleet.Role
@@ -74,8 +76,7 @@ type Ledger struct {
 // NewLedger returns an empty ledger for one run of the node self. With a nil signer, its records
 // have zero signatures.
 func NewLedger(self fleet.NodeID, epoch fleet.Epoch, signer manifest.Signer) *Ledger {
-	l := &Ledger{signer: signer, authorByID: map[fleet.NodeID]*author{}, holders: map[Chunk][]*Record{}}
-	l.outlines = map[Chunk]*outlineTable{}
+	l := &Ledger{signer: signer, authorByID: map[fleet.NodeID]*author{}, holders: map[Chunk]*chunkHolders{}}
 	l.index.byStation = map[fleet.NodeID][]*author{}
 	l.inherited, l.hasChangedRequest = map[hintKey]*Record{}, map[fleet.NodeID]bool{}
 	l.requests.byRecipient = map[fleet.NodeID]Request{}

@@ -46,7 +46,7 @@ func estimateMemory(record *Record) int {
 
 // getFreeHintBytes returns the memory that is left for the hints of other nodes.
 func (l *Ledger) getFreeHintBytes() int {
-	return l.getMaxHintBytes() - l.hintBytes - len(l.outlines)*int(unsafe.Sizeof(outlineTable{}))
+	return l.getMaxHintBytes() - l.hintBytes - len(l.holders)*int(unsafe.Sizeof(outlineTable{}))
 }
 
 func (l *Ledger) getMaxHintBytes() int {

@@ -87,7 +87,7 @@ func TestFloodsShareTheLimitsOfANode(t *testing.T) {
 				l.Merge(newRecord(fleet.NodeID(1+author), Version{Counter: uint64(1 + index)}, NewHoldings(chunk, files), nil))
 			}
 		}
-		totalBytes := len(l.outlines) * int(unsafe.Sizeof(outlineTable{}))
+		totalBytes := len(l.holders) * int(unsafe.Sizeof(outlineTable{}))
 		counts := make([]int, 4)
 		for record := range l.Records() {
 			if record.Author != l.self.id {

@@ -49,7 +49,9 @@ func (l *Ledger) removeFacts(isRemoved func(*Record) bool) {
 			l.settled.addAll(fact.Files)
 		}
 	}
-	l.facts = kept
+	if l.facts = kept; len(removed) > 0 {
+		l.unsettledCount++
+	}
 	for _, record := range removed {
 		l.notifyWatchers(record, nil)
 		if mark, isMark := record.Body.(*Mark); isMark {

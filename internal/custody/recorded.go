@@ -61,7 +61,7 @@ func (l *Ledger) ListHeldExports(station fleet.NodeID) (ids []manifest.FileID) {
 		if first := chunk.FileID(0); first.Station != station || !first.IsExport() {
 			continue
 		}
-		for _, record := range holders {
+		for _, record := range holders.records {
 			for holding := range record.Body.(*Holdings).All() {
 				ids = append(ids, chunk.FileID(holding.Offset))
 			}

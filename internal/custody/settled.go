@@ -13,6 +13,9 @@ func (l *Ledger) Delivered() IDSet { return l.delivered.takeSnapshot() }
 // Settled returns the files that have an ack or an expiry.
 func (l *Ledger) Settled() IDSet { return l.settled.takeSnapshot() }
 
+// CountUnsettlings increases whenever files may have left [Ledger.Settled], because an expiry was purged or an ack was forgotten.
+func (l *Ledger) CountUnsettlings() uint64 { return l.unsettledCount }
+
 // IsSettled reports whether id has an ack or an expiry.
 func (l *Ledger) IsSettled(id manifest.FileID) bool { return l.settled.Contains(id) }
 
@@ -67,7 +70,7 @@ func (l *Ledger) listHintsAbout(ranges rangeList) (records []*Record) {
 		}
 	}
 	for _, chunk := range chunks {
-		records = l.appendCatalogues(append(records, l.holders[chunk]...), chunk)
+		records = l.appendCatalogues(append(records, l.ListHolders(chunk)...), chunk)
 	}
 	return records
 }

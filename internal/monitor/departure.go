@@ -117,7 +117,7 @@ func (m *Monitor) estimateRemainingBytes(peer fleet.NodeID, freeBytes int64) int
 	var ownBytes, sharedBytes, outgoingBytes int64
 	role.ScanInventory(m.Node, func(s *node.State, file *scheduler.File) {
 		chunk, offset := custody.LocateFile(file.ID)
-		own, theirs, k := file.Indexes, s.Ledger.GetHoldings(peer, chunk).Find(offset).Indexes, int(file.K)
+		own, theirs, k := file.Indexes, s.Ledger.GetHoldings(peer, chunk).FindIndexes(offset), int(file.K)
 		outgoingCount := max(min(own.Subtract(theirs).Len(), k-theirs.Len()), 0)
 		incomingCount := max(min(theirs.Subtract(own).Len(), k-own.Len()), 0)
 		ownBytes += int64(min(own.Len(), k)) * file.PieceBytes()

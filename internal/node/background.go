@@ -146,6 +146,9 @@ func (n *Node) Flush() error {
 	n.WithState(func(s *State) {
 		batch, settled, factCount = n.archive.CollectChanges(s.Ledger), s.Ledger.Settled(), s.factCount
 		needsRemoval, s.needsRemoval = s.needsRemoval, false
+		if count := s.Ledger.CountUnsettlings(); count != n.unsettlingCount { // The store must accept those files, and remove them again.
+			n.removed, n.unsettlingCount, needsRemoval = custody.IDSet{}, count, true
+		}
 		overtaken, s.overtaken = s.overtaken, nil
 		prerequisiteCount, savedPrerequisiteCount = s.prerequisiteCount, s.savedPrerequisiteCount
 	})

@@ -69,12 +69,13 @@ type Node struct {
 	mutex sync.Mutex
 	state State
 
-	flushMutex    sync.Mutex    // guards archive, factReplica and removed; taken before mutex
-	removed       custody.IDSet // the settled files that a [SettledRemover] has removed
-	archive       *archive.Archive
-	reserve       *archive.Reserve // nil at the base, which derives its acks from its history
-	factReplica   factReplica
-	flushRequests concurrency.Signal
+	flushMutex      sync.Mutex    // guards archive, factReplica and removed; taken before mutex
+	removed         custody.IDSet // the settled files that a [SettledRemover] has removed
+	unsettlingCount uint64        // [custody.Ledger.CountUnsettlings] when removed was last emptied
+	archive         *archive.Archive
+	reserve         *archive.Reserve // nil at the base, which derives its acks from its history
+	factReplica     factReplica
+	flushRequests   concurrency.Signal
 }
 
 // State is the part of a node that [Node.WithState] lends to one caller at a time.

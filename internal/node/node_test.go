@@ -255,3 +255,24 @@ func TestReceiveErrorOfAFullDiskEndsWhenTheDiskHasSpace(t *testing.T) {
 		}
 	})
 }
+
+func TestRelayAcceptsAnUnsettledFileAndRemovesItAgain(t *testing.T) {
+	f := newFixture(t)
+	station, stationErr := openNode(f.disk, f.station)
+	relay, relayErr := openNode(f.disk, f.relay)
+	requireSuccess(t, stationErr, relayErr)
+	defer func() { requireSuccess(t, station.Close(), relay.Close()) }()
+	id := f.ids[ackedFile]
+	files := custody.NewIDSet(id)
+	requireSuccess(t, f.mergeAndFlush(relay, custody.NewFact(f.station.ID, &custody.Expiry{Files: files}, f.station)), f.checkStore(relay, 1))
+	relay.WithState(func(s *State) { s.Ledger.PurgeAuthor(f.station.ID, func(*custody.Record) bool { return true }) })
+	requireSuccess(t, relay.Flush())
+
+	fileManifest, err := station.Store.(*stationstore.Station).GetManifest(id)
+	requireSuccess(t, err)
+	sink := relay.Store.(piece.Sink)
+	writer, err := sink.PrepareFile(fileManifest)(piece.Range{})
+	requireSuccess(t, err)
+	requireSuccess(t, readFirstPiece(station, id, writer), sink.Commit(), readFirstPiece(relay, id, piece.DiscardWriter{}))
+	requireSuccess(t, f.mergeAndFlush(relay, custody.NewFact(f.base.ID, &custody.Ack{Files: files}, f.base)), f.checkStore(relay, 1))
+}

@@ -181,7 +181,7 @@ func (c *Contact) noteBrought(id manifest.FileID) {
 	case c.peer.Role == fleet.RoleStation:
 		state.brought = allIndexes
 	default:
-		state.brought = state.brought.Union(c.scheduler.ledger.GetHoldings(c.peer.ID, chunk).Find(offset).Indexes)
+		state.brought = state.brought.Union(c.scheduler.ledger.GetHoldings(c.peer.ID, chunk).FindIndexes(offset))
 	}
 }
 

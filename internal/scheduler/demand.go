@@ -40,14 +40,14 @@ func (c *Contact) loadHoldings(f *File) (cache *holdingsCache, offset uint8) {
 // GetPeerIndexes returns the pieces of f that the peer has published.
 func (c *Contact) GetPeerIndexes(f *File) piece.IndexSet {
 	holdings, offset := c.loadHoldings(f)
-	return holdings.peer.Find(offset).Indexes
+	return holdings.peer.FindIndexes(offset)
 }
 
 // GetDemand returns what the peer can use of f. No policy can send more.
 func (c *Contact) GetDemand(f *File) Demand {
 	holdings, offset := c.loadHoldings(f)
 	base := holdings.base.Find(offset)
-	held := holdings.peer.Find(offset).Indexes
+	held := holdings.peer.FindIndexes(offset)
 	demand := Demand{Indexes: f.Indexes.Subtract(base.Indexes).Subtract(held)}
 	missingCount := base.CountMissing(f.K, base.Indexes.Union(c.scheduler.selectUseful(f.ID, c.peer.ID, held, c.now)))
 	if missingCount <= 0 {

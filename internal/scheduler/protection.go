@@ -58,7 +58,7 @@ func (s *Scheduler) publishedHolders(id manifest.FileID) iter.Seq[Holder] {
 	return func(yield func(Holder) bool) {
 		chunk, offset := custody.LocateFile(id)
 		for _, record := range s.ledger.ListHolders(chunk) {
-			indexes := record.Body.(*custody.Holdings).Find(offset).Indexes
+			indexes := record.Body.(*custody.Holdings).FindIndexes(offset)
 			if record.Author != s.baseID && !indexes.IsEmpty() && !yield(Holder{record.Author, indexes}) {
 				return
 			}
@@ -99,9 +99,7 @@ func (c *Contact) CountOtherHolders(f *File) (count int) {
 	}
 	mask := piece.NewIndexSet(offset)
 	for _, offsets := range cache.holderOffsets {
-		if !offsets.Intersect(mask).IsEmpty() {
-			count++
-		}
+		count += offsets.Intersect(mask).Len() // A branch would be mispredicted.
 	}
 	for _, other := range s.contacts {
 		if other.peer.ID != c.peer.ID && other.peer.Role == fleet.RoleRelay && !other.isLimited() && other.IsOffered(f) {

@@ -119,6 +119,9 @@ func (s *store) removeFiles(ids custody.IDSet) (removed []*file) {
 		delete(s.positions, f.header.ID)
 		delete(s.damaged, f)
 	}
+	if len(removed) > 0 && len(s.files) < cap(s.files)/4 { // Thousands of relays would otherwise each keep their peak.
+		s.files, s.positions = append([]storedFile(nil), s.files...), maps.Collect(maps.All(s.positions))
+	}
 	s.removePrefixes(func(id piece.ID) bool { return ids.Contains(id.File) })
 	return removed
 }

@@ -388,7 +388,7 @@ func (b *cohortBuilder) addCohort(c cohort, sizeBytes float32) {
 		if relay.holdings != b.peer {
 			c.holderCount++
 		}
-		if indexes := relay.holdings.Find(c.largest).Indexes.Subtract(base.Indexes); !indexes.IsEmpty() {
+		if indexes := relay.holdings.FindIndexes(c.largest).Subtract(base.Indexes); !indexes.IsEmpty() {
 			b.members = append(b.members, member{node: relay.index, count: min(indexes.Len(), c.missingCount), indexes: indexes})
 		}
 	}
