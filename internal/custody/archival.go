@@ -151,7 +151,7 @@ func (l *Ledger) ListUnarchived() IDSet {
 }
 
 // hookVehicleKind is the [Profile.VehicleKind] of a base that has had a delivery hook. Unlike an [Archival], a profile
-// also travels in a short ack and on relays of release 0.2.0.
+// also travels in a short ack.
 const hookVehicleKind = "hook"
 
 // RequiresArchival reports whether p is the profile of a base that has had a delivery hook.

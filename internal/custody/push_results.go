@@ -85,7 +85,7 @@ func readPushResults(d *wire.Decoder) Body {
 }
 
 // GetPushResults returns a node's results. It returns nil if there are none, or if they are older than the
-// node's [PushReport]. Relays of release 0.2.0 carry only the report.
+// node's [PushReport]. A relay may have withheld the newer ones.
 func (l *Ledger) GetPushResults(node fleet.NodeID) *PushResults {
 	results, isKnown := l.GetHint(node, KindPushResults, Chunk{}).(*PushResults)
 	if !isKnown {

@@ -17,8 +17,7 @@ const (
 	MaxDayCount = 10_000
 )
 
-// Coverage completes a station's exceptions, whose lists are truncated. It follows their DEFLATE stream, where a base
-// of release 0.3.0 ignores it.
+// Coverage completes a station's exceptions, whose lists are truncated. It follows their DEFLATE stream.
 type Coverage struct {
 	// Until is the closing time of the last day of which the station knows every file, or 0.
 	Until fleet.Time

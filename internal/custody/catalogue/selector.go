@@ -15,7 +15,7 @@ type Selector struct {
 	Pattern      string
 	Since, Until time.Time
 	// Contents, unless empty, restricts the selection to the newest versions with one of these concatenated
-	// results of [history.ContentKey.ComputeDigest]. Release 0.3.0 rejects such a selector.
+	// results of [history.ContentKey.ComputeDigest].
 	Contents string
 }
 
