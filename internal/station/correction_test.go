@@ -7,14 +7,16 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/config"
-	"courier/internal/knownbug"
+	"courier/internal/scheduler/bundling"
 	"courier/internal/storage/vfs"
 )
 
 // sendCorrection has a watched file accepted, and then sends other content under its path.
-func (r *route) sendCorrection() (correction []byte) {
+func (r *route) sendCorrection() (correction []byte) { return r.sendCorrectionOf(1000) }
+
+func (r *route) sendCorrectionOf(watchedBytes int) (correction []byte) {
 	r.clock.Advance(max(time.Since(r.clock.Now()), 0)) // The change times of the disk are real.
-	r.writeRandom("day", 0, 1000)
+	r.writeRandom("day", 0, watchedBytes)
 	r.settleFiles()
 	r.station.Send("day", 2000, api.SendOptions{})
 	correction, err := vfs.ReadFile(r.station.Disk, "/input")
@@ -80,10 +82,59 @@ func TestCorrectionOutlastsADisturbanceOfTheWatchedFile(t *testing.T) {
 }
 
 func TestCorrectionOutlastsTheLossOfTheStationStore(t *testing.T) {
-	knownbug.Expect(t, "C7", "which differ from the expected 2000")
+	for name, watchedBytes := range map[string]int{"whole file": 1000, "member": 1000, "inquiry": 100_000} {
+		t.Run(name, func(t *testing.T) {
+			r := newRoute(t)
+			if name == "member" {
+				policy := bundling.NewPolicy()
+				policy.MaxSingleCount = 0
+				r.station.SetBundlingPolicy(policy)
+				r.station.Restart()
+			}
+			correction := r.sendCorrectionOf(watchedBytes)
+			for range 2 {
+				r.deliverAll()
+				r.station.ReplaceStationStore()
+				r.expectCorrection(correction)
+			}
+			r.writeRandom("day", 0, 10)
+			r.settleFiles()
+			r.deliverAll()
+			r.expectAtBase(deliveredDirectory+"day", r.readSource("day"))
+		})
+	}
+}
+
+func TestSecondCorrectionOutlastsTheLossOfTheStationStore(t *testing.T) {
 	r := newRoute(t)
-	correction := r.sendCorrection()
+	r.sendCorrection()
+	r.requireNoError(vfs.WriteFileAtomic(r.station.Disk, "/other", []byte("second"), 0o600))
+	_, err := r.station.AcceptFile(t.Context(), api.Source{SourcePath: "/other", Path: "day"}, api.SendOptions{Priority: "normal"}, nil)
+	r.requireNoError(err)
 	r.deliverAll()
 	r.station.ReplaceStationStore()
+	r.expectCorrection([]byte("second"))
+}
+
+func TestCorrectionThatArrivesAfterTheLossOfTheStationStoreTakesThePath(t *testing.T) {
+	r := newRoute(t)
+	correction := r.sendCorrection()
+	r.visitStation(r.relays[1])
+	r.station.ReplaceStationStore()
+	r.settleFiles()
+	r.visitStation(r.relays[0])
+	r.relays[0].Visit(r.base)
+	r.expectAtBase(deliveredDirectory+"day", r.readSource("day"))
 	r.expectCorrection(correction)
+}
+
+func TestFileThatChangedDuringTheLossOfTheStationStoreSupersedesItsCorrection(t *testing.T) {
+	r := newRoute(t)
+	r.sendCorrection()
+	r.deliverAll()
+	r.station.RestartWith(func(settings *config.Config) { settings.Watches[0].Ignore = []string{"day"} })
+	r.writeRandom("day", 0, 10)
+	r.station.ReplaceStationStore()
+	r.station.RestartWith(func(settings *config.Config) { settings.Watches[0].Ignore = nil })
+	r.expectCorrection(r.readSource("day"))
 }

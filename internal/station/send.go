@@ -37,7 +37,10 @@ func (s *Service) newRequest(options api.SendOptions) (store.Request, error) {
 		return store.Request{}, fmt.Errorf("%w: loss tolerance %d is outside the range 0 to %d",
 			api.ErrInvalidRequest, lossTolerance, config.MaxLossTolerance)
 	}
-	return store.Request{FS: s.sourceFS, Priority: priority, LossTolerance: uint8(lossTolerance), Again: options.Again, PrecedesRestore: s.precedesRestore}, nil
+	return store.Request{
+		FS: s.sourceFS, Priority: priority, LossTolerance: uint8(lossTolerance), Again: options.Again,
+		MayCorrect: len(s.watchers) > 0, PrecedesRestore: s.precedesRestore,
+	}, nil
 }
 
 // AcceptFile implements [role.Service].

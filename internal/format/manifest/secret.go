@@ -3,6 +3,7 @@ package manifest
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"time"
 
 	"courier/internal/format/wire"
@@ -44,7 +45,19 @@ type Secret struct {
 	DataSet string
 	// IsExport reports a payload with rows for a restored base, which package export describes.
 	IsExport bool
+	Correction
 }
+
+// Correction keeps a watched file from taking its path back from a sent one after the loss of the station's store.
+type Correction struct {
+	// CorrectedDigest is [ShortenDigest] of the content from another source that this sent version has superseded, or 0.
+	CorrectedDigest uint64
+	// PredatesStore reports a watched file that a restored store has found in place, without knowing the later versions of its path.
+	PredatesStore bool
+}
+
+// ShortenDigest returns the first 8 bytes of digest.
+func ShortenDigest(digest [sha256.Size]byte) uint64 { return binary.BigEndian.Uint64(digest[:]) }
 
 // IsBundle reports whether the payload is a bundle, which package bundle describes.
 func (s *Secret) IsBundle() bool { return s.MemberTableBytes != 0 }
@@ -159,6 +172,16 @@ var secretExtensions = []secretExtension{
 		isPresent: func(s *Secret) bool { return s.IsExport },
 		appendTo:  func(b []byte, _ *Secret) []byte { return b },
 		readFrom:  func(_ *wire.Decoder, s *Secret) { s.IsExport = true },
+	},
+	{
+		isPresent: func(s *Secret) bool { return s.CorrectedDigest != 0 },
+		appendTo:  func(b []byte, s *Secret) []byte { return wire.AppendUint64(b, s.CorrectedDigest) },
+		readFrom:  func(d *wire.Decoder, s *Secret) { s.CorrectedDigest = d.ReadUint64() },
+	},
+	{
+		isPresent: func(s *Secret) bool { return s.PredatesStore },
+		appendTo:  func(b []byte, _ *Secret) []byte { return b },
+		readFrom:  func(_ *wire.Decoder, s *Secret) { s.PredatesStore = true },
 	},
 }
 

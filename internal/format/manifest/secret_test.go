@@ -27,6 +27,7 @@ var extendedSecret = Secret{
 	IsExport:     true,
 	Delta:        &Delta{Kind: DeltaVersion, IsChained: true, Basis: FileID{Sequence: math.MaxUint32}, KnownBytes: 1 << 56, PartBytes: 1 << 56, Patches: encodeLongestPatches()},
 
+	Correction:       Correction{CorrectedDigest: math.MaxUint64, PredatesStore: true},
 	MemberTableBytes: 1 << 56,
 	DataSet:          strings.Repeat("s", MaxPathBytes/2), // It shares the room of the path.
 }

@@ -289,7 +289,7 @@ func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifes
 	}
 	now := s.options.Now()
 	secret := manifest.Secret{Path: a.Path, Version: s.chooseVersion(a, now), ModTime: a.Info.ModTime(), SHA256: digest, Again: a.Again, ResendOf: a.ResendOf}
-	secret.IsUnfinished, secret.DataSet = a.IsUnfinished, a.DataSet
+	secret.IsUnfinished, secret.DataSet, secret.Correction = a.IsUnfinished, a.DataSet, s.describeCorrection(a, digest)
 	secret.Version = cmp.Or(a.version, secret.Version)
 	header := s.chooseHeader(a, a.encoded.PayloadBytes)
 	header.ID, header.AcceptedAt = s.issueID(a), fleet.ConvertTime(now)

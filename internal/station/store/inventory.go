@@ -203,7 +203,7 @@ func (s *Station) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 		src.wasOfferedAlone = src.wasOfferedAlone || !secret.HasSuccessor
 		s.mutex.Unlock()
 	}
-	if secret.HasSuccessor {
+	if s.omitCorrection(&secret) || secret.HasSuccessor {
 		return manifest.Seal(src.Header, secret, s.options.BaseKey, s.options.Signer)
 	}
 	return s.getStoredManifest(src)

@@ -68,6 +68,7 @@ type Entry struct {
 	IsImported bool
 	// DataSet is [manifest.Secret.DataSet].
 	DataSet string
+	manifest.Correction
 
 	// IsSuperseded reports that another entry is the result of [History.GetLatest] for the path.
 	// It is set by lookups and scans, and not stored.
@@ -84,6 +85,7 @@ func NewEntry(header manifest.Header, secret manifest.Secret) Entry {
 		ID: secret.GetFileID(header), SizeBytes: secret.GetContentBytes(header), AcceptedAt: header.AcceptedAt, Priority: header.Priority,
 		Path: secret.Path, ModTime: secret.ModTime, SHA256: secret.SHA256, Version: secret.Version, ResendOf: secret.ResendOf,
 		SavedBytes: max(secret.GetContentBytes(header)-travelledBytes, 0), IsUnfinished: secret.IsUnfinished, DataSet: secret.DataSet,
+		Correction: secret.Correction,
 	}
 }
 
@@ -97,6 +99,8 @@ const (
 	isUnfinished
 	isRevision
 	hasDataSet
+	hasCorrectedDigest
+	predatesStore
 )
 
 func (e *Entry) getFlags() (flags uint64) {
@@ -115,6 +119,12 @@ func (e *Entry) getFlags() (flags uint64) {
 	if e.DataSet != "" {
 		flags |= hasDataSet
 	}
+	if e.CorrectedDigest != 0 {
+		flags |= hasCorrectedDigest
+	}
+	if e.PredatesStore {
+		flags |= predatesStore
+	}
 	return flags
 }
 
@@ -132,6 +142,9 @@ func (e *Entry) appendOptionalFields(b []byte) []byte {
 	if flags&hasDataSet != 0 {
 		b = wire.AppendBytes(b, e.DataSet)
 	}
+	if flags&hasCorrectedDigest != 0 {
+		b = wire.AppendUint64(b, e.CorrectedDigest)
+	}
 	return b
 }
 
@@ -146,6 +159,10 @@ func (e *Entry) readOptionalFields(d *wire.Decoder) {
 	if flags&hasDataSet != 0 {
 		e.DataSet = d.ReadString()
 	}
+	if flags&hasCorrectedDigest != 0 {
+		e.CorrectedDigest = d.ReadUint64()
+	}
+	e.PredatesStore = flags&predatesStore != 0
 	e.IsUnfinished = flags&isUnfinished != 0
 	e.IsRevision = flags&isRevision != 0
 	if flags == 0 || flags != e.getFlags() {

@@ -34,6 +34,8 @@ func (o Order) IsNewer(a, b *history.Entry) bool {
 		x, y = a.ID, b.ID
 	}
 	switch {
+	case isCorrectionOf(a, b) || isCorrectionOf(b, a):
+		return isCorrectionOf(a, b)
 	case x.Epoch != y.Epoch || x.IsFile() == y.IsFile():
 		return x != y && cmp.Or(o.compareIDs(x, y), cmp.Compare(a.Version, b.Version)) > 0
 	case y.IsFile():
@@ -41,6 +43,11 @@ func (o Order) IsNewer(a, b *history.Entry) bool {
 	default:
 		return !followsVersion(b, a)
 	}
+}
+
+// isCorrectionOf reports whether sent has superseded the file that a restored store has accepted again as watched.
+func isCorrectionOf(sent, watched *history.Entry) bool {
+	return watched.PredatesStore && sent.CorrectedDigest == manifest.ShortenDigest(watched.SHA256) && sent.CorrectedDigest != 0 && sent.Path == watched.Path
 }
 
 // followsVersion orders an increment and a version of one run, whose IDs come from two sequences. A version has

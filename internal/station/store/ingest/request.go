@@ -42,6 +42,8 @@ type Request struct {
 	// PredatesStore reports that an earlier store may have sent the file, and that it will stay where it is.
 	// The result may then be an inquiry; see the store's File.IsInquiry.
 	PredatesStore bool
+	// MayCorrect reports a sent file whose path a watch may have accepted; see [manifest.Correction].
+	MayCorrect bool
 	// PrecedesRestore, if not nil, reports a version that the file must not be taken for, because the fleet
 	// may know of its expiry or of a later version.
 	PrecedesRestore func(manifest.FileID) bool
