@@ -316,3 +316,28 @@ func TestDuplicateIsArchivedWithACopyThatTheEarlierBaseHasArchived(t *testing.T)
 		})
 	}
 }
+
+func TestUnarchivedRepeatOfAnArchivedFileIsImportedAsADeliveryOnlyIfItMayBeARevert(t *testing.T) {
+	original, between := newSource(1, "a", 10), newSource(2, "a", 20)
+	repeat := newSource(3, "a", 0, copyContentOf(original))
+	for name, test := range map[string]struct {
+		chunks   [][]*sourceFile
+		expected history.Outcome
+	}{
+		"no version in between":     {[][]*sourceFile{{original, repeat}}, history.Duplicate},
+		"open row in between":       {[][]*sourceFile{{original, between, repeat}}, history.Delivered},
+		"row in between comes last": {[][]*sourceFile{{original, repeat}, {between}}, history.Delivered},
+	} {
+		t.Run(name, func(t *testing.T) {
+			x, state := newMemoryFixture(t), newAnsweredState(4, collectIDs(original, repeat))
+			state.archival = custody.Archival{HasHook: true, IsRequired: true, Archived: collectIDs(original)}
+			x.restartStore(state.install)
+			for index, rows := range test.chunks {
+				chunk := testExport{rows: rows}.buildChunk()
+				chunk.Exported = collectIDs(slices.Concat(test.chunks...)...)
+				x.sendFiles(newChunkSource(uint32(index), chunk))
+			}
+			x.expectOutcome(repeat, test.expected)
+		})
+	}
+}

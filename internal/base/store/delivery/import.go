@@ -118,8 +118,10 @@ func (r *Registry) ImportChunk(id manifest.FileID, chunk *export.Chunk, stationN
 	}
 	p, rows, acked := r.newPlanner(), r.imports.rows.Load(), r.options.Restore.ListDelivered()
 	var delivered []*history.Entry
+	var rowIDs custody.IDSetBuilder
 	for index := range chunk.Rows {
 		row := &chunk.Rows[index]
+		rowIDs.AddRange(row.ID, 1)
 		row.StationName, row.Origin, row.Position, row.SettledAt = stationName, "", manifest.FileID{}, min(cmp.Or(row.SettledAt, now), now)
 		if row.Outcome == history.Delivered || acked.Contains(row.ID) {
 			delivered = append(delivered, row)
@@ -134,11 +136,15 @@ func (r *Registry) ImportChunk(id manifest.FileID, chunk *export.Chunk, stationN
 	if !chunk.Unchanged.IsEmpty() {
 		err = cmp.Or(err, rows.Append(unchanged))
 	}
-	if err = cmp.Or(err, rows.Sync(), r.recordImported(delivered)); err != nil {
+	isComplete := r.history.CollectIDs().Union(r.listRowIDs()).Union(rowIDs.Build()).ContainsAll(chunk.Exported)
+	if k := p.getKnowledge(id.Station); isComplete {
+		k.Exports = append(slices.Clip(k.Exports), chunk.Summary)
+	}
+	if err = cmp.Or(err, rows.Sync(), p.recordImported(delivered)); err != nil {
 		return custody.IDSet{}, err
 	}
 	r.applyStatement(&unchanged)
-	if !r.history.CollectIDs().Union(r.listRowIDs()).ContainsAll(chunk.Exported) {
+	if !isComplete {
 		return custody.NewIDSet(id), nil
 	}
 	receipt := history.Entry{
@@ -162,21 +168,21 @@ func (r *Registry) completeRows() error {
 			return err
 		}
 		if batch = append(batch, row); len(batch) == maxCompletedRows {
-			if err := r.recordImported(batch); err != nil {
+			if err := r.newPlanner().recordImported(batch); err != nil {
 				return err
 			}
 			batch = nil
 		}
 	}
-	return r.recordImported(batch)
+	return r.newPlanner().recordImported(batch)
 }
 
 // recordImported durably appends rows that an earlier base has delivered, and reports them. It requires treeMutex.
-func (r *Registry) recordImported(rows []*history.Entry) error {
+func (p *planner) recordImported(rows []*history.Entry) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	p, paths := r.newPlanner(), make([]history.PathKey, len(rows))
+	r, paths := p.registry, make([]history.PathKey, len(rows))
 	var ids custody.IDSetBuilder
 	for index, row := range rows {
 		paths[index] = row.PathKey()
@@ -230,6 +236,12 @@ func (p *planner) classifyImport(row *history.Entry) error {
 		return other.Outcome != history.Duplicate && archival.IsAwaited(other.ID)
 	}
 	needsOwnHook := archival.IsAwaited(row.ID) && !slices.ContainsFunc(in.Copies, isAwaitedCopy)
+	if needsOwnHook && in.Latest != nil && in.Latest.ContentKey() == row.ContentKey() && r.tree.IsAbsent(r.layout.GetOutputPath(row).String()) {
+		if in.OpenRows, err = r.listOpenRows(row, in.Latest); err != nil {
+			return err
+		}
+		needsOwnHook = !in.FollowsLatestDirectly() // Only a revert is worth a resend.
+	}
 	mayBeDuplicate := !needsOwnHook && r.tree.IsAbsent(r.layout.GetVersionPath(row).String())
 	if latest := in.Latest; mayBeDuplicate && latest != nil && latest.SHA256 == row.SHA256 {
 		mayBeDuplicate = r.tree.IsAbsent(r.layout.GetVersionPath(latest).String())

@@ -81,6 +81,13 @@ func (in Input) MayInquireAboutLatest() bool {
 	return in.Candidate.Version > restoredVersionGap && in.Candidate.ID.Epoch != in.Latest.ID.Epoch && in.Order.IsNewer(in.Candidate, in.Latest)
 }
 
+// FollowsLatestDirectly reports whether a complete export shows that no other content came between in.Latest and the candidate.
+func (in Input) FollowsLatestDirectly() bool {
+	return !in.isFollowedByRow(in.Latest) && slices.ContainsFunc(in.Exports, func(e export.Summary) bool {
+		return e.Vouched.Contains(in.Latest.ID) || in.Latest.ID.Epoch == in.Candidate.ID.Epoch
+	})
+}
+
 // ClassifyImport returns the outcome of a candidate that an earlier base has delivered. mayBeDuplicate reports that the
 // output tree has no sign of its delivery, and that no hook awaits it. Any other outcome makes the base look for its file.
 func ClassifyImport(in Input, mayBeDuplicate bool) history.Outcome {
