@@ -54,5 +54,40 @@ An export may therefore exceed a relay's quota by 8 MiB. A standing reserve woul
 A base that had lost its whole history imported 1,000,000 rows in 18 s over loopback on tmpfs, on a loaded machine. The export was 40 MB.
 The peak RSS was 231 MiB at the station and 188 MiB at the base, or 652 MiB while that decoded every chunk at once.
 
-If the station was restored too, a watched file that it still has can now need `--accept-versions` (4 of 800 such histories). A confirming resend used to settle that,
-so the exemption `unconfirmed` is wider than it was.
+## Both ends restored
+
+A restored store vouches only for what it has accepted since. So a watched file that it still had needed `--accept-versions`, for which release 0.4.0 had asked for a resend.
+An exemption hid that; 6 of 300 histories with watches and both losses needed it.
+
+| Option | Verdict |
+| --- | --- |
+| Accept the pending and unarchived watched files again | It doubles a backlog. |
+| The base asks about its undecided files | That is the confirming resend again, with its states and a round trip. |
+| Add them to `Vouched` | That set is in every chunk and in the receipt, and watches with `remove_when` would fragment it. It also counts as proof when the base decides about duplicates and foreign files. |
+| **Each chunk names its rows that are unchanged in a watch** | Chosen. It costs an `lstat` and a lookup for each row from before the restore. |
+
+The size and the modification time suffice. If the rest of the stamp has changed, the watcher accepts the file again anyway, and that version is vouched for.
+A recorded file has no row, although its hook may wait. So the base's `recorded` fact also names the files that its own hook has not archived, and a restored store
+exports those too. The station's own view of them would miss a file that only the lost base has archived.
+
+A watched directory that is unmounted during the export is not vouched for. The exemption `unconfirmed-watch` is gone. `unconfirmed` now also covers a watched file that the operator has expired.
+
+## Ending a wait is no proof
+
+The operator's acceptance and an unchanged source let a file or a hook proceed. Neither says that no version was forgotten. A [fix](bugs/accepted-revert-taken-for-duplicate.md) had
+separated the two for one input, and the search could not check it, because it checked nothing after an acceptance. It now requires that the newest version ends at the
+path unless the operator has let an older one replace a newer one (966,673 states). That and a review found three more:
+
+| History | Result | Fix |
+| --- | --- | --- |
+| A, a forgotten B without an ack, an acceptance, A again | The second A was dropped, because the acceptance also ends the need for an export. | `MayHaveReplacedLatest` ignores the acceptance. |
+| The same with an inquiry, even if B has an ack | It got the waiver that was meant for hooks. | The hook has its own `MustHookWait`. |
+| An acceptance, a backup, a later version, another restore | The old acceptance let the hook upload an older version as current. | An acceptance ends with the next takeover. |
+
+My first fix then repeated a file: an acceptance released two IDs of one content, and the first was no proof for the second (seed 9003596). A file that this base has delivered since
+the acceptance has replaced any forgotten version, so the base now stores which entries precede it.
+
+## Open
+
+Versions that wait for their successors can fill the base or the relays (`TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor`; 1 of 7,000 histories). Delivering them as late
+would leave the path empty if the successor is then expired, and promoting one afterwards is the revision that this design removed.

@@ -21,4 +21,4 @@ clock is corrected backwards would have ignored a real revert in the same way, s
 **Tests.** `TestCorrectionOutlastsADisturbanceOfTheWatchedFile`, and the tester's `lost_watch_state_reverts_sent_version`.
 
 **What remains.** A station with an empty store has no record of either version, and the base compares its inquiry only with the newest one. Only the inquiry's
-change time could tell that from a revert, so a wrong clock would drop one, and a duplicate of an older version must not count as the station's newest. That was not built. `TestCorrectionOutlastsTheLossOfTheStationStore` is an expected failure.
+change time could tell that from a revert, so a wrong clock would drop one, and a duplicate of an older version must not count as the station's newest. That was not built; [another design](../corrections-across-a-lost-store.md) later fixed it.

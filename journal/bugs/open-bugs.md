@@ -63,7 +63,6 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | An older lost version is sent again | C12 | `TestRepairOfAnOlderVersionLeavesTheNewestInPlace` | [C12-lost-version-grown-source](C12-lost-version-grown-source.md) |
 | Both ends were restored: a revert | H8 | `TestInquiryIsNoDuplicateIfTheAckOfAForgottenVersionIsLost`, `content/revert_of_released_station_is_dropped` | [H8-revert-taken-for-duplicate](H8-revert-taken-for-duplicate.md) |
 | A station returns to an earlier store | H10 | `TestVersionOfAReturnedStoreTakesThePathIfItsRunEndsUnordered`, `TestLateFileOfAnInterimStoreLeavesThePathToTheReturnedStore` | [returned-store-loses-path](returned-store-loses-path.md) |
-| It loses its store after a `send` of a watched path | C7 | `TestCorrectionOutlastsTheLossOfTheStationStore` | [C7-correction-reverted](C7-correction-reverted.md) |
 | A non-empty stub of a killed run |  | `TestNonEmptyStubOfAKilledRunBlocksNoVersion` | [stub-blocks-later-versions](stub-blocks-later-versions.md) |
 | A stub is newer than the backup |  | `TestStubThatIsNewerThanTheBackupBlocksNoVersion` | [restored-base-forgets-stubs](restored-base-forgets-stubs.md) |
 | A resend follows an expired directory | H2 | `uplink/resend_after_expired_directory_leaves_path_empty` | [resend-of-displaced-file](resend-of-displaced-file.md) |

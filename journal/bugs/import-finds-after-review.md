@@ -1,0 +1,34 @@
+# Histories that failed after the import
+
+A model that had not written the import traced these. Simulation seeds apply to the named commit, and those of `history_check.py` fix no timing.
+
+## Faults of the product
+
+| Seed | Violation | Cause | Fix and test |
+| --- | --- | --- | --- |
+| 9000486 at 8a06dfbd | An ID changes its modification time. | The import gave any row with the hash of the newest version that version's time, as for an answered inquiry, even an older row. | Only a later row of a restored store can be an inquiry. `TestLateAckOfAnOlderVersionWithTheSameBytesKeepsItsTime` |
+| 30694 at 68b01218, `-enable base-restore,station-loss,watch` | A file is pending under two IDs. | It predated its store, and so was bulk. The repair of its damaged copy had the watch's priority, which is higher and needs a new ID. | The repair keeps the priority. `TestRepairOfAFileThatPredatesTheStoreKeepsItsID` |
+| 9003448, with the same features | The same | A full disk kept a restored station from saving its run. After a crash it took that run for one from before the restore. | A watch saves the run first. `TestScenarioRestoredStationAcceptsAFileOnceAfterAFullDisk` |
+| history check 9123 | A duplicate is listed as a delivery, and fetched again. | Only an imported original counted as awaiting the hook in its place. | Any original does. `TestDuplicateOfAnUnarchivedFileIsImportedAsADuplicate` |
+| history check 9314 | The same | The original was archived, and the record for the duplicate was lost with the base's disk. | A complete export shows that no other content came in between. `TestUnarchivedRepeatOfAnArchivedFileIsImportedAsADeliveryOnlyIfItMayBeARevert` |
+| history check 9123, second run | `backlog_lost` stays, and `recover` prints `done`. The check's exemption `base_lost` hid it. | A duplicate was archived only with an original that this base had archived. | An earlier base counts too. `TestDuplicateIsArchivedWithACopyThatTheEarlierBaseHasArchived` |
+
+If the repeat's file is at its path, or the row in between may be in a chunk that is still to come, the repeat is still imported as a delivery, because it may be a revert or a `send --again`.
+
+## Errors of the checks
+
+`TestCheckerJudgesExampleHistories` has an example of each of the first three.
+
+| Seed | The check expected | But |
+| --- | --- | --- |
+| 8100634 at 8a06dfbd | a hook for an imported file | the hook was failing, a later restore forgot the import, and the station was then destroyed. The base had only the ack again, and warned `history_incomplete`. |
+| 2803 at 65c2c1a3, `-enable base-restore,bundles` | the ack of a bundle after that of its listed members | the lost store had listed only some. |
+| 2803 again, and 9000634 at 8a06dfbd | that relays keep a bundle without listed members | its members were delivered. Such a drop is now excused as `unnamed-id` if a version of that lost store without a known carrier was settled before. |
+| history check 9123, like 9208 before | that a version with k pieces on a relay survives its station | it continued increments, which hides in `saved_bytes = 0`. Its payload had 71 of 38,480 bytes, and the station and the base had both been restored. That is the limit of P3 for deltas. |
+
+The record of 9208 is gone and its rerun passed, so I infer its cause from the equal symptom.
+
+## Not reproduced
+
+Seed 10109 (`-enable base-restore,base-disk-loss`) was recorded at 4e311523 as a restored base that keeps an inquiry. It passes at that commit and at its parent, as do 10000 to 10399 there,
+so it was probably found before a rebase.
