@@ -141,17 +141,17 @@ func BenchmarkBundles(b *testing.B) {
 // a bundle a second while the fleet writes 20,000 files a second, whose sizes are exponential with a mean of 2 kB.
 func BenchmarkStations(b *testing.B) {
 	b.Run("alone", func(b *testing.B) {
-		fileCount, contacts := sealStationBundles()
+		fileCount, contacts := sealStationBundles(10)
 		measureContacts(b, fileCount, contacts)
 	})
 	// A million small files and 350 MB/s for a minute have this ratio.
-	b.Run("beside-4.2GB", func(b *testing.B) {
-		fileCount, contacts := sealStationBundles()
+	b.Run("beside-2.1GB", func(b *testing.B) {
+		fileCount, contacts := sealStationBundles(5)
 		random, large := rand.New(rand.NewPCG(3, 4)), make([][]sealedPiece, 8)
 		var sealing sync.WaitGroup
 		for contact := range large {
 			var sizes []int
-			for remainingBytes := int(525e6); remainingBytes > 0; remainingBytes -= sizes[len(sizes)-1] {
+			for remainingBytes := int(262e6); remainingBytes > 0; remainingBytes -= sizes[len(sizes)-1] {
 				sizes = append(sizes, min(int(30e6*random.ExpFloat64()), remainingBytes))
 			}
 			fileCount += len(sizes)
@@ -166,8 +166,8 @@ func BenchmarkStations(b *testing.B) {
 	})
 }
 
-func sealStationBundles() (fileCount int, contacts [][]sealedPiece) {
-	const stationCount, gatewayCount, filesPerSecond, secondCount = 500, 16, 20_000, 10
+func sealStationBundles(secondCount int) (fileCount int, contacts [][]sealedPiece) {
+	const stationCount, gatewayCount, filesPerSecond = 500, 16, 20_000
 	random, weights, totalWeight := rand.New(rand.NewPCG(1, 2)), make([]float64, stationCount), 0.0
 	for station := range weights {
 		weights[station] = min(math.Exp(1.2*random.NormFloat64()), 20)
