@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"syscall"
 
+	"courier/internal/base/store/delivery"
 	"courier/internal/base/store/staging"
 	"courier/internal/base/store/tree"
 	"courier/internal/format/manifest"
@@ -70,6 +71,11 @@ func (s *Store) selectPool(file *stagedFile) *assemblyPool {
 
 // startAssemblyIfReady queues a file that accepts writes and has enough blocks. It requires mutex.
 func (s *Store) startAssemblyIfReady(file *stagedFile) {
+	s.startAssemblyAt(file, &delivery.Settlement{})
+}
+
+// startAssemblyAt accepts an outdated settlement, because the deliverer checks each hold again.
+func (s *Store) startAssemblyAt(file *stagedFile, settlement *delivery.Settlement) {
 	if !file.state.acceptsWrites() {
 		return
 	}
@@ -84,7 +90,7 @@ func (s *Store) startAssemblyIfReady(file *stagedFile) {
 		}
 		return
 	}
-	if err := s.checkHold(file); err != nil {
+	if err := s.checkHoldAt(file, settlement); err != nil {
 		s.stopDelivery(file, stateHeld, err)
 		return
 	}

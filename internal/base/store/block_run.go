@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"courier/internal/base/store/delivery"
 	"courier/internal/base/store/staging"
 	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
@@ -108,6 +109,10 @@ func (s *Store) writeRun(run *blockRun, target vfs.File) error {
 }
 
 func (s *Store) closePieces(run *blockRun) {
+	var settlement delivery.Settlement
+	if run.file.K == 1 && !run.file.secret.IsBundle() { // Thousands of these would otherwise wait for the node under mutex.
+		settlement = s.deliveries.ReadSettlement()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, p := range run.endedPieces {
@@ -117,5 +122,5 @@ func (s *Store) closePieces(run *blockRun) {
 		s.incomingBytes -= run.file.PlainPieceBytes()
 	}
 	s.markUncommitted(run.file)
-	s.startAssemblyIfReady(run.file)
+	s.startAssemblyAt(run.file, &settlement)
 }

@@ -8,7 +8,6 @@ import (
 	"math"
 
 	"courier/internal/base/store/delivery"
-	"courier/internal/custody"
 	"courier/internal/format/bundle"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -288,7 +287,7 @@ func (u *unpacking) acknowledgeBundle() {
 	}
 	s.mutex.Unlock()
 	if isStaged {
-		s.options.Observer.MarkDelivered(custody.NewIDSet(ids...))
+		s.bundleAcks.report(ids, s.options.Observer.MarkDelivered)
 		s.removeDelivered(u.file)
 	}
 }

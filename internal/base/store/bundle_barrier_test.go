@@ -72,6 +72,7 @@ func TestPowerLossAtEveryOperationOfABarrierDeliversEachMemberOnce(t *testing.T)
 		}
 		return nil
 	}), "/")
+	x.restartStore(func(options *Options) { options.partFileCount = 8 })
 	mutex.Lock()
 	observed = x.observed
 	mutex.Unlock()

@@ -76,11 +76,17 @@ func TestBundleIsDeliveredFromAnyKPieces(t *testing.T) {
 	}
 }
 
-func TestFaultAtEveryOperationDeliversEachMemberExactlyOnce(t *testing.T) {
+func TestFaultAtEveryOperationDeliversEachMemberExactlyOnce(t *testing.T) { checkMemberFaults(t, 0) }
+
+func TestFaultAtEveryOperationOfAPipelineDeliversEachMemberExactlyOnce(t *testing.T) {
+	checkMemberFaults(t, 1)
+}
+
+func checkMemberFaults(t *testing.T, partFileCount int) {
 	t.Parallel()
 	members := []*sourceFile{newSource(1, "d/a", 700, makeCompressible), newSource(2, "d/b", 40)}
 	f := newBundle(0, members, func(f *sourceFile) { f.K = 1 })
-	w := &faultWorkload{first: members[0], newest: members[1], late: members[1], duplicate: members[1], conflict: members[1], hasUplink: true}
+	w := &faultWorkload{first: members[0], newest: members[1], late: members[1], duplicate: members[1], conflict: members[1], hasUplink: true, partFileCount: partFileCount}
 	checkAcks := func(fileSystem vfs.FS, acks map[manifest.FileID]bool) error {
 		if acks[manifest.MarkUnusable(f.ID)] || acks[f.ID] && (!acks[members[0].ID] || !acks[members[1].ID]) {
 			return fmt.Errorf("acks are %v, expected no mark, and the bundle only with its members", acks)

@@ -31,6 +31,9 @@ const (
 	maxPausedBytes = 256 << 20
 )
 
+// partFileCount is above half of a batch of a hard disk, which is therefore not split.
+const partFileCount = 2100
+
 // runDeliverer delivers files as they become verified. Those that do so during one batch share the
 // fsyncs of the next.
 func (s *Store) runDeliverer() {
@@ -86,10 +89,12 @@ func (s *Store) deliverVerified() (hasRenamed bool) {
 		s.deliveries.AdmitPinsBeside(queue)
 		batch, waiting := s.deliveries.PlanBatch(queue)
 		batch = s.deferPinned(batch)
-		s.deliveries.PublishBatch(batch)
-		hasRenamed = hasRenamed || slices.ContainsFunc(batch, func(d *delivery.Delivery) bool { return d.Err == nil && d.NeedsRename() })
-		queue = slices.Concat(waiting, s.finishBatch(batch))
-		err = s.deliveries.LogRenamed()
+		queue = waiting
+		s.deliveries.PublishBatch(batch, func(part []*delivery.Delivery) {
+			hasRenamed = hasRenamed || slices.ContainsFunc(part, func(d *delivery.Delivery) bool { return d.Err == nil && d.NeedsRename() })
+			queue = append(queue, s.finishBatch(part)...)
+			err = s.deliveries.LogRenamed() // It includes the parts that it has failed to log.
+		})
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

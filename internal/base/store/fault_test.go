@@ -42,6 +42,7 @@ func addUplink(fileSystem vfs.FS) vfs.FS {
 type faultWorkload struct {
 	first, newest, late, duplicate, conflict, expired *sourceFile
 	hasUplink                                         bool
+	partFileCount                                     int
 }
 
 func newFaultWorkload(hasUplink bool) *faultWorkload {
@@ -62,7 +63,7 @@ func (w *faultWorkload) useStore(fileSystem vfs.FS, use func(*Store, *recorder) 
 	if w.hasUplink {
 		fileSystem = addUplink(fileSystem)
 	}
-	store, observed, err := openStore(fileSystem, memoryLayout)
+	store, observed, err := openStore(fileSystem, memoryLayout, func(options *Options) { options.partFileCount = w.partFileCount })
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,10 @@ const (
 	scrubIntervalCalls    = 24 * 60 * 60
 
 	scrubBytesPerCall = 4 << 20
+
+	// A compaction stops the deliveries, so beside minBusyFileCount staged files it waits for maxBusyJournalBytes.
+	minBusyFileCount    = 1024
+	maxBusyJournalBytes = 32 << 20
 )
 
 type maintenanceState struct {
@@ -43,14 +47,14 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	err := errors.Join(s.deliveries.Maintain(), s.reviewUndecided(), s.chains.updateBudget(), s.removeIdlePrefixes())
 
 	s.mutex.Lock()
-	hasFailures, needsCompaction := s.findDeliveryError() != nil, s.needsCompaction
+	hasFailures, needsCompaction, isBusy := s.findDeliveryError() != nil, s.needsCompaction, len(s.files) >= minBusyFileCount && !isIdle
 	s.mutex.Unlock()
 	if space, spaceErr := s.fs.GetSpace(s.layout.OutputDirectory); spaceErr != nil || space.FreeBytes == 0 {
 		// No attempt can succeed, and GetSummary reports why. The first retry afterwards is immediate.
 		m.retryIntervalCalls, m.callsUntilRetry = 0, 0
 		return err
 	}
-	if needsCompaction || s.journal.IsCompactionDue(m.compactedBytes) {
+	if needsCompaction || s.journal.IsCompactionDue(m.compactedBytes) && (!isBusy || s.journal.Size() >= maxBusyJournalBytes) {
 		err = errors.Join(err, s.compactJournal())
 		m.compactedBytes = s.journal.Size()
 	}

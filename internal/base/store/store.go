@@ -96,6 +96,8 @@ type Options struct {
 	// ReleaseMarker, if not nil, reports whether the marker id of set may be delivered. It is called under the store's mutex.
 	ReleaseMarker func(id manifest.FileID, set dataset.Set) bool
 	upload.Hook
+
+	partFileCount int // Only tests set it.
 }
 
 // Store is the base's [piece.Sink].
@@ -125,6 +127,7 @@ type Store struct {
 	disk                             *staging.Disk
 	deliveryRequests                 concurrency.Signal // wakes the deliverer
 
+	bundleAcks  ackCombiner
 	maintenance maintenanceState
 	// importMutex keeps only one chunk of an export in memory.
 	importMutex sync.Mutex
@@ -196,6 +199,7 @@ func Open(options Options) (*Store, error) {
 	s.deliveries = delivery.New(s.lifetime, delivery.Options{
 		FS: s.fs, Layout: s.layout, Tree: s.tree, Staging: s.newStaging(),
 		CompareRuns: options.CompareRuns, Restore: options.Restore, GetRestoredAt: options.GetRestoredAt, Logger: options.Logger,
+		PartFileCount: cmp.Or(options.partFileCount, partFileCount),
 	})
 	s.notifier = upload.New(s.lifetime, upload.Options{
 		FS: s.fs, Layout: s.layout, Tree: s.tree, Deliveries: s.deliveries, Restore: options.Restore, Now: options.Now, Logger: options.Logger, Hook: options.Hook,

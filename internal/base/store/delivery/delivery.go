@@ -21,8 +21,8 @@ const (
 	maxNameConflicts    = 3
 
 	filesPerRenamer = 64
-	// The kernel renames one file at a time, and threads spin on that lock. A second one checks its sources meanwhile.
-	maxRenamerCount = 2
+	// The kernel renames one file at a time, and threads spin on that lock. The others check their sources meanwhile.
+	maxRenamerCount = 3
 )
 
 // A Delivery is one verified file and the plan for it.
@@ -74,9 +74,57 @@ func (d *Delivery) CountAttempt() bool {
 	return errors.Is(d.Err, fs.ErrNotExist) && d.attemptCount < maxDeliveryAttempts
 }
 
-// PublishBatch renames the files of batch into place, or sets their errors. Before the first rename,
-// the intents and all ancestors of the destinations are durable.
-func (r *Registry) PublishBatch(batch []*Delivery) {
+// PublishBatch renames the files of batch into place, or sets their errors, and passes each of them to finish on the calling
+// goroutine. Before a rename, its intent and all ancestors of its destination are durable.
+//
+// The plans of a batch are independent, so a long one is split into parts that pass these steps as a pipeline.
+func (r *Registry) PublishBatch(batch []*Delivery, finish func(part []*Delivery)) {
+	partCount := len(batch) / r.options.PartFileCount
+	if _, isGroup := r.fs.(vfs.Replicated); isGroup || partCount < 2 { // A group forgets all its intents once a part is logged.
+		r.prepareBatch(batch)
+		r.renameBatch(batch)
+		finish(batch)
+		return
+	}
+	prepared, renamed := make(chan []*Delivery, 1), make(chan []*Delivery, partCount)
+	go func() {
+		defer close(prepared)
+		for index := range partCount {
+			part := batch[index*len(batch)/partCount : (index+1)*len(batch)/partCount]
+			r.prepareBatch(part)
+			prepared <- part
+		}
+	}()
+	go func() {
+		defer close(renamed)
+		for part := range prepared {
+			r.renameBatch(part)
+			renamed <- part
+		}
+	}()
+	for part := range renamed {
+		for len(renamed) > 0 { // The parts that have waited share their fsyncs.
+			part = slices.Concat(part, <-renamed)
+		}
+		finish(part)
+	}
+}
+
+// selectRenames returns the deliveries of batch that need a rename and have not failed.
+func selectRenames(batch []*Delivery) []*Delivery {
+	return slices.DeleteFunc(slices.Clone(batch), func(d *Delivery) bool { return d.Err != nil || !d.NeedsRename() })
+}
+
+// runStep skips the deliveries that have failed.
+func runStep(batch []*Delivery, step func(*Delivery) error) {
+	for _, d := range batch {
+		if d.Err == nil {
+			d.Err = step(d)
+		}
+	}
+}
+
+func (r *Registry) prepareBatch(batch []*Delivery) {
 	for _, d := range batch {
 		if d.Err == nil && d.mayBeLastCopy {
 			d.Err = r.retainDuplicate(d)
@@ -84,40 +132,33 @@ func (r *Registry) PublishBatch(batch []*Delivery) {
 			d.Err = r.syncOccupant(&d.Entry)
 		}
 	}
-	batch = slices.DeleteFunc(slices.Clone(batch), func(d *Delivery) bool { return d.Err != nil || !d.NeedsRename() })
-	runStep := func(step func(*Delivery) error) {
-		for _, d := range batch {
-			if d.Err == nil {
-				d.Err = step(d)
-			}
-		}
-	}
-	if len(batch) == 0 {
+	if batch = selectRenames(batch); len(batch) == 0 {
 		return
 	}
 	r.options.Staging.LogIntents(batch)
 
 	directories := tree.DirectorySet{}
-	runStep(func(d *Delivery) error { return r.prepareDestination(d, directories) })
+	runStep(batch, func(d *Delivery) error { return r.prepareDestination(d, directories) })
 	directoryErr := r.tree.SyncDirectories(directories)
-	runStep(func(*Delivery) error { return directoryErr })
+	runStep(batch, func(*Delivery) error { return directoryErr })
+}
 
+func (r *Registry) renameBatch(batch []*Delivery) {
+	if batch = selectRenames(batch); len(batch) == 0 {
+		return
+	}
 	confined := r.tree.Confined
 	if replicated, isGroup := r.fs.(vfs.Replicated); isGroup {
 		renames := replicated.StartBatch(confined)
 		confined = renames
 		defer func() {
 			errs := renames.Finish()
-			runStep(func(d *Delivery) error { return errs[d.SourcePath] })
+			runStep(batch, func(d *Delivery) error { return errs[d.SourcePath] })
 		}()
 	}
 	concurrency.RunEach(maxRenamerCount, slices.Collect(slices.Chunk(batch, filesPerRenamer)), func(run []*Delivery) error {
 		vfs.ShareParents(confined, func(confined vfs.Tree) {
-			for _, d := range run {
-				if d.Err == nil {
-					d.Err = r.publishFile(d, confined)
-				}
-			}
+			runStep(run, func(d *Delivery) error { return r.publishFile(d, confined) })
 		})
 		return nil
 	})
