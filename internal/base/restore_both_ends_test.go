@@ -6,6 +6,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/config"
+	"courier/internal/scheduler/bundling"
 	"courier/internal/storage/vfs"
 )
 
@@ -66,4 +67,19 @@ func TestOnlyAnUnchangedWatchedFileNeedsNoOperatorAfterBothRestores(t *testing.T
 			})
 		})
 	}
+}
+
+func TestMemberOfARunWithoutAContactNeedsNoOperatorAtARestoredBase(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		x.backUpNode(x.base)()
+		x.answerRequests()
+		policy := bundling.NewPolicy()
+		policy.MaxSingleCount = 0
+		x.station.SetBundlingPolicy(policy)
+		x.station.Restart()
+		x.sendText("event", "1")
+		x.station.Restart()
+		x.answerRequests()
+		x.expectOutput("event", "1")
+	})
 }

@@ -17,6 +17,11 @@ type offerReporter struct {
 	node *node.Node
 }
 
+var _ node.MemberLister = offerReporter{}
+
+// GetMemberIDs implements [node.MemberLister].
+func (r offerReporter) GetMemberIDs() custody.IDSet { return r.Members().GetPendingIDs() }
+
 func (r offerReporter) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 	r.node.MarkOffered(id)
 	if id.IsBundle() {
