@@ -78,16 +78,20 @@ func manageMemory(ctx context.Context, limit garbageLimit) {
 func (g garbageLimit) apply(ctx context.Context) {
 	if ctx.Err() == nil {
 		liveBytes := readMetric("/gc/heap/live:bytes")
-		percent := g.computePercent(liveBytes)
-		debug.SetGCPercent(percent)
+		debug.SetGCPercent(g.computePercent(liveBytes))
 		if g.memoryBytes > 0 {
-			if liveBytes*(100+minTightPercent) <= 100*targetHeapBytes { // Otherwise 256 MiB are out of reach.
-				percent = minTightPercent / 2
-			}
-			debug.SetMemoryLimit(int64(max(g.memoryBytes, liveBytes*uint64(100+percent)/100+runtimeBytes)))
+			neededBytes := computeNeededBytes(liveBytes)
+			buffer.AdjustRetention(int64(g.memoryBytes) - int64(neededBytes))
+			debug.SetMemoryLimit(int64(max(g.memoryBytes, neededBytes)))
 		}
 		runtime.AddCleanup(new(*byte), g.apply, ctx)
 	}
+}
+
+// computeNeededBytes returns the least memory for a live heap. Garbage gets a tenth of that heap, or what the heap exceeds
+// targetHeapBytes by, so that a station with a large index does not collect all the time.
+func computeNeededBytes(liveBytes uint64) uint64 {
+	return liveBytes + max(liveBytes/10, liveBytes-min(liveBytes, targetHeapBytes)) + runtimeBytes
 }
 
 func (g garbageLimit) computePercent(liveBytes uint64) int {

@@ -28,6 +28,7 @@ var (
 	freeByCapacity = map[int][]weak.Pointer[[]byte]{}
 	retained       []*[]byte // oldest first
 	retainedBytes  int
+	retentionBytes = maxRetainedBytes // the limit of retainedBytes
 )
 
 // Acquire returns length bytes of arbitrary content at an address that suits direct I/O. The
@@ -75,7 +76,20 @@ func Release(data []byte) {
 	defer mutex.Unlock()
 	freeByCapacity[cap(data)] = append(freeByCapacity[cap(data)], pointer)
 	retained, retainedBytes = append(retained, &data), retainedBytes+cap(data)
-	for retainedBytes > maxRetainedBytes {
+	trimRetained()
+}
+
+// AdjustRetention changes how much of the latest releases survives a collection by spareBytes, which is negative if the process
+// is short of memory.
+func AdjustRetention(spareBytes int64) {
+	mutex.Lock()
+	defer mutex.Unlock()
+	retentionBytes = int(min(max(int64(retainedBytes)+spareBytes, 0), maxRetainedBytes))
+	trimRetained()
+}
+
+func trimRetained() {
+	for retainedBytes > retentionBytes {
 		retainedBytes -= cap(*retained[0])
 		retained[0], retained = nil, retained[1:]
 	}

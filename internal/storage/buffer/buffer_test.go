@@ -30,3 +30,18 @@ func TestReleasedBufferIsReusedUntilACollection(t *testing.T) {
 		t.Error("a free buffer beyond maxRetainedBytes survived a collection")
 	}
 }
+
+func TestRetentionFollowsTheSpareMemory(t *testing.T) {
+	defer AdjustRetention(maxRetainedBytes)
+	for _, spareBytes := range []int64{-1 << 40, 1 << 20} {
+		DropRetained()
+		AdjustRetention(spareBytes)
+		released := Acquire(300_000)
+		released[0] = 1
+		Release(released)
+		runtime.GC()
+		if isRetained := Acquire(300_000)[0] == 1; isRetained != (spareBytes > 0) {
+			t.Errorf("with %d spare bytes, a free buffer survived a collection: %t", spareBytes, isRetained)
+		}
+	}
+}
