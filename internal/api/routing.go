@@ -120,7 +120,7 @@ type Uplink struct {
 	// IsUp is the link's state since ChangedAt.
 	IsUp      bool      `json:"up"`
 	ChangedAt time.Time `json:"changed_at"`
-	// BytesPerSecond is 0 until the link has been busy for long enough.
+	// BytesPerSecond is 0 until the link has been busy for long enough, and an upper limit until its first confirmation.
 	BytesPerSecond int64 `json:"bytes_per_s"`
 }
 

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 
 	"courier/internal/custody"
@@ -19,6 +20,8 @@ const (
 // uplinkMeter measures the rate of a gateway's link to the base.
 type uplinkMeter struct {
 	sentBytes, busySeconds float64
+	// openBytes is the size of the transfers that were open after the last plan.
+	openBytes float64
 	// busySince is the time of the last plan after which a transfer was open, or 0.
 	busySince fleet.Time
 }
@@ -36,7 +39,7 @@ func (c *Contact) IsUplink() bool {
 // measureUplink follows each plan on the uplink.
 func (c *Contact) measureUplink(now fleet.Time) {
 	m := &c.scheduler.uplink
-	m.busySeconds = m.getBusySeconds(now)
+	m.busySeconds, m.openBytes = m.getBusySeconds(now), float64(c.offeredBytes)
 	if m.busySince = 0; len(c.offered) > 0 {
 		m.busySince = now
 	}
@@ -54,6 +57,9 @@ func (m *uplinkMeter) getBusySeconds(now fleet.Time) float64 {
 func (s *Scheduler) HasUplinkBeenBusy(now fleet.Time) bool {
 	return s.uplink.getBusySeconds(now) >= minUplinkSeconds
 }
+
+// HasUplinkConfirmation reports whether the base has confirmed a piece since this node started.
+func (s *Scheduler) HasUplinkConfirmation() bool { return s.uplink.sentBytes > 0 }
 
 // GetUplinkSlice returns the size of the next offer on the uplink, which is not positive if the open ones leave no room. The base
 // reserves what it admits, so a slow uplink would otherwise keep files from a faster one. The size follows the meter,
@@ -76,6 +82,16 @@ func (m *uplinkMeter) noteSent(bytes int64) {
 	m.sentBytes += float64(bytes)
 }
 
+// estimateRate returns the bytes per second of a link that has been busy. The first confirmation of a slow link can take
+// hours. Until then the open transfers give an upper limit, which only lowers publishedRate. That is 0 if it is unknown.
+func (m *uplinkMeter) estimateRate(now fleet.Time, publishedRate int64) int64 {
+	rate := max(int64(cmp.Or(m.sentBytes, m.openBytes)/m.getBusySeconds(now)), 1)
+	if m.sentBytes == 0 && (m.busySince == 0 || publishedRate > 0 && publishedRate < rate) {
+		return publishedRate
+	}
+	return rate
+}
+
 // publishUplink publishes a gateway's link when it starts or ends, and when its rate has changed by an eighth.
 func (s *Scheduler) publishUplink(now fleet.Time) {
 	if !s.IsGateway() {
@@ -89,8 +105,8 @@ func (s *Scheduler) publishUplink(now fleet.Time) {
 	if isUp := slices.ContainsFunc(s.contacts, (*Contact).IsUplink); isUp != uplink.IsUp || published == nil {
 		uplink.IsUp, uplink.ChangedAt, s.uplink.busySince = isUp, now, 0
 	}
-	if m := &s.uplink; s.HasUplinkBeenBusy(now) && m.sentBytes > 0 {
-		rate := max(int64(m.sentBytes/m.getBusySeconds(now)), 1)
+	if s.HasUplinkBeenBusy(now) {
+		rate := s.uplink.estimateRate(now, uplink.BytesPerSecond)
 		if max(rate-uplink.BytesPerSecond, uplink.BytesPerSecond-rate) > uplink.BytesPerSecond/8 {
 			uplink.BytesPerSecond = rate
 		}

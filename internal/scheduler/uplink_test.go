@@ -51,3 +51,27 @@ func TestSlowUplinkBeginsWithTheFileThatAFastGatewayLacks(t *testing.T) {
 		t.Errorf("the slow gateway sent %+v first, expected the newer file %s", sent, expected.ID)
 	}
 }
+
+func TestOpenFirstSliceLimitsThePublishedRate(t *testing.T) {
+	const openSeconds = 1000
+	for name, test := range map[string]struct{ earlierRate, expectedRate int64 }{
+		"no earlier rate":             {0, megabyte / openSeconds},
+		"faster before its restart":   {megabyte, megabyte / openSeconds},
+		"slower than the upper limit": {100, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t, "utility")
+			gateway := f.restartNode(f.addRelay(), func(c *scheduler.Config) { c.Kind = fleet.KindGateway })
+			f.acceptFile(16, manifest.PriorityNormal)
+			f.runContact(f.station, gateway, unlimited)
+			gateway.Ledger().Publish(&custody.Uplink{BytesPerSecond: test.earlierRate})
+			if transfer, _ := f.openLink(gateway, f.base).sending.PlanTransfer(f.now); transfer.Count != 1 {
+				t.Fatalf("the first slice has %d pieces, expected 1", transfer.Count)
+			}
+			gateway.Publish(f.now + openSeconds)
+			if rate := gateway.Ledger().GetUplink(gateway.getID()).BytesPerSecond; rate < test.expectedRate*7/8 || rate > test.expectedRate*9/8 {
+				t.Errorf("after %d s without a confirmation the rate is %d bytes a second, expected %d", openSeconds, rate, test.expectedRate)
+			}
+		})
+	}
+}

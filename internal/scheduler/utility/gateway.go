@@ -58,8 +58,8 @@ func (p *planner) isUplinkSooner() bool {
 	switch {
 	case uplink == nil || !uplink.IsUp:
 		return false
-	case uplink.BytesPerSecond == 0:
-		// A fast link has no rate because it is never busy for long, and a slow one because its first slice is still open.
+	case uplink.BytesPerSecond == 0 || !s.HasUplinkConfirmation():
+		// A fast link has no rate because it is never busy for long. A slow one has only an upper limit while its first slice is open.
 		return !s.HasUplinkBeenBusy(p.contact.Now())
 	}
 	return uplink.BytesPerSecond > s.FileBytes()/shortQueueSeconds
