@@ -18,6 +18,9 @@ const (
 	relayShareDivisor = 8
 	// backlogShareDivisor keeps the wait for the rest of a bundle short beside the wait in the backlog.
 	backlogShareDivisor = 64
+	// scarceLinkDivisor makes bundles that much smaller while the contacts limit the station. The younger members of a bundle overtake
+	// other files, which then wait for a later contact.
+	scarceLinkDivisor = 4
 	// payloadsPerInterval keeps a lasting contact without acks from closing a bundle every second for weeks.
 	payloadsPerInterval = 256
 	// MinRelayBytes is the capacity below which a relay has no influence on bundles, because it carries next to nothing.
@@ -46,6 +49,8 @@ type Policy struct {
 	MaxOfferedCount int
 	// MinInterval and MinUrgentInterval separate the bundles of one class that close during a contact before they are full.
 	MinInterval, MinUrgentInterval time.Duration
+	// isLinkScarce is true if most of the recent contacts were cut.
+	isLinkScarce bool
 }
 
 // NewPolicy returns the policy of a station whose relays are large.
@@ -81,7 +86,8 @@ func (p Policy) LimitToContacts(visits []custody.Visit) Policy {
 	if cutCount > 0 { // Contact time is scarce, so smaller bundles are worth their cost.
 		p.FullBytes = min(p.FullBytes, manifest.DefaultMinPieceBytes)
 	}
-	if limitBytes := max(linkBytes, MinRelayBytes) / relayShareDivisor; 2*cutCount > endedCount && limitBytes < p.MaxBundleBytes {
+	p.isLinkScarce = 2*cutCount > endedCount
+	if limitBytes := max(linkBytes, MinRelayBytes) / relayShareDivisor; p.isLinkScarce && limitBytes < p.MaxBundleBytes {
 		p.MaxBundleBytes, p.MaxOfferedCount = limitBytes, shortContactBundleCount
 	}
 	return p
@@ -92,6 +98,9 @@ func (p Policy) LimitToContacts(visits []custody.Visit) Policy {
 func (p Policy) FitToBacklog(offeredBytes int64, offeredCount int) Policy {
 	p.MinInterval *= time.Duration(1 + offeredCount/payloadsPerInterval)
 	p.FullBytes = max(p.FullBytes, offeredBytes/backlogShareDivisor)
+	if p.isLinkScarce {
+		p.FullBytes /= scarceLinkDivisor
+	}
 	p.MaxMemberBytes = min(p.MaxMemberBytes, p.FullBytes/2)
 	return p
 }

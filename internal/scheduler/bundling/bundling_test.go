@@ -93,3 +93,19 @@ func TestBundlesGrowWithTheBacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestBundlesAreSmallerWhileMostContactsAreCut(t *testing.T) {
+	done, cut := custody.Visit{LinkBytes: 1e9}, custody.Visit{LinkBytes: 1e9, IsCut: true}
+	for name, test := range map[string]struct {
+		visits                      []custody.Visit
+		offeredBytes, expectedBytes int64
+	}{
+		"one cut, long backlog":   {[]custody.Visit{cut, done, done}, 256 << 20, 4 << 20},
+		"most cut, long backlog":  {[]custody.Visit{cut, cut, done}, 256 << 20, 1 << 20},
+		"most cut, short backlog": {[]custody.Visit{cut, cut, done}, 0, 64 << 10},
+	} {
+		if policy := NewPolicy().LimitToContacts(test.visits).FitToBacklog(test.offeredBytes, 1); policy.FullBytes != test.expectedBytes {
+			t.Errorf("%s: FullBytes = %d, expected %d", name, policy.FullBytes, test.expectedBytes)
+		}
+	}
+}
