@@ -21,7 +21,7 @@ const (
 	// On a slow disk, commits begin commitIntervalFactor times their duration apart, but at most maxCommitInterval. Each
 	// costs a hard disk five seeks and three cache flushes. See journal/long-runs.md.
 	commitIntervalFactor = 20
-	maxCommitInterval    = 2 * time.Second
+	maxCommitInterval    = 4 * time.Second
 )
 
 type commitResult struct {
