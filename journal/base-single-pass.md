@@ -64,7 +64,6 @@ files a second in `BenchmarkBundles`. Three attempts to reach 42 MB/s failed, an
 - On the VM's ext4, a member of 1 kB costs 580 us of CPU, against 140 on tmpfs. The base makes about 30 system calls for each, and the fsync takes half of that time.
 - The emulated disk is busy for 20 of the 25 s of the 20 kB run. A commit of ext4's journal takes 70 to 80 ms, and a delivery needs several: the content, the intents, the rename and the history.
   The intents could share the content's commit if they had the same batch.
-- Expansion starts when the payload is complete; the next section has the cost.
 - Not measured: `fallocate` on btrfs, which may disable its compression of that file, and the cores that recoded JPEG files can use.
 
 ## The chunk table stays at the end
@@ -82,7 +81,7 @@ Expanding during the arrival could save at most 13 s of the first row, and the t
 - **It needs no other format.** The table is in the last data piece, and a sender of any release serves the ranges of a request in their order. A base that asks for that piece first has the table after a sixteenth of the
   payload. That also works for every payload that is already stored. A table in front would not, and a station would have to write each payload twice or leave room for it.
 
-So the format stays. **The early expansion is not built.** It needs that order in `admitRanges`, a reader that waits for blocks, and an end when the writer aborts. `expandFile` already accepts a finished content.
+So the format stays. [A later entry](early-expansion.md) builds the expansion on that order.
 
 ## Where the last 10% are
 

@@ -12,7 +12,7 @@ import (
 )
 
 // This file expands a large compressed payload while it arrives, when its blocks are still in the page cache. Nothing relies on
-// that prefix of the content: it is not journaled, and the read-back checks it with the rest. See journal/base-single-pass.md.
+// that prefix of the content: it is not journaled, and the read-back checks it with the rest. See journal/early-expansion.md.
 
 // earlyLimits are fields so that tests can use small files.
 type earlyLimits struct {
