@@ -1,6 +1,6 @@
 #!/bin/bash
-# Runs rows of the tables "Contacts" and "Convoys" of docs/measurements.md, and prints one figure for each. Groups of rows that
-# need neither the same cores nor the real disk run side by side. It needs root and 32 cores.
+# Runs rows of the tables "Contacts" and "Convoys" of docs/measurements.md, and prints one figure for each. The rows that a link or
+# an emulated disk limits run side by side. It needs root, rsync and 32 cores.
 #
 # usage: table.sh BINARY DATA_DIRECTORY SEED LOG_DIRECTORY [ROW_PATTERN]
 set -u
@@ -17,19 +17,21 @@ run_row() {
 
 disk=${TMPDIR:-/var/tmp} memory=/dev/shm
 run_row two-hops-400 $memory 0-3 peers --rate-mbit 400 --tools courier &
-run_row disks $memory 4-7 disks &
+run_row disks-mix $memory 4-7 disks &
 run_row disks-parity $memory 8-11 disks --policy exact-parity --no-delivery &
 (
   run_row disks-1.5mb $memory 12-15 disks --fixed-size-bytes 1500000 --total-mb 300
   run_row disks-four-relays $memory 12-15 disks --relay-count 4 --total-mb 350 --no-delivery
 ) &
-run_row burst $memory 16-17 burst --cores 1 &
+run_row burst $memory 16-17 burst --cores 1 --total-mb 1500 --large-file-mb 0 --contact-s 25 &
 run_row windows $memory 18-23 windows &
 (
-  run_row two-hops "$disk" 24-27 peers --tools courier
-  run_row fast-link-disk "$disk" 24-31 fast-link --cores 4
-  run_row fast-link-memory $memory 24-31 fast-link --cores 4
+  run_row rsync-z-400 $memory 24-27 peers --rate-mbit 400 --tools rsync-z
+  run_row crowd $memory 24-31 crowd
 ) &
 wait
-run_row crowd $memory 0-31 crowd
-run_row unloading $memory 0-31 unloading --cores 8
+run_row idle-two-hops "$disk" 0-3 peers --tools courier
+run_row idle-rsync "$disk" 0-3 peers --tools rsync
+run_row idle-fast-link-disk "$disk" 0-7 fast-link --cores 4
+run_row idle-fast-link-memory $memory 0-7 fast-link --cores 4
+run_row idle-unloading $memory 0-31 unloading --cores 8
