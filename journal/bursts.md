@@ -75,7 +75,7 @@ generates and checks all files. 48 such relays unloaded in 4.3 s on tmpfs, which
 - **A delivery is about 15 commits of the file system's journal,** which interrupt the runs of a hard disk. A trace shows two seeks around each.
 - **One fsync for each file.** On a fast disk `syncfs` is three times as quick, but its cost depends on all other writes to that file system.
 - **At the station,** 11 us are system calls, 7 the test for compressibility, 5 SQLite, and 3 the closing of bundles, which reads the rows again.
-- **A watch does not use bursts.** It accepts about 7,000 files a second, with three lookups and three timed calls for each.
+- [A later entry](station-small-files.md) takes on the station, and watches.
 
 ## Beside rsync in one run
 

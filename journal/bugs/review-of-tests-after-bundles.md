@@ -69,3 +69,16 @@ All were on a busy 32-core VM.
 **In seed 7200378, `recover` never finished** ([since removed](simulation-failures-after-restores.md)). The base loses its disk twice and is restored twice, the station is restored, and the hook moves files away.
 `recover` requests a resend that was unconfirmed and has left `versions/`. The base drops the answer as identical to an earlier delivery, and three requests stay open.
 No rule of delivery or archival is violated. The seed passes without bundles, but its history then differs, so that does not show that bundles are the cause.
+
+## The gaps afterwards
+
+The simulation now reads from a station's log which bundles it offers and expires, which changes no seed. Each new rule has an example in `examples_test.go` that violates it.
+
+| Gap | Now |
+| --- | --- |
+| An unlisted bundle | It has its members. `unnamed-id` applied to 3 pieces in 1,000 histories with bundles, against 599 in 2,000. Real processes have no such events. |
+| `replaced-bundle` | It needs the station's expiry. If that bundle could still arrive, the next audit requires each member to be protected, unless a node was damaged. |
+| Leftover pieces | None may outlast the acks of all members, in whichever payload they arrived. |
+| The emulator | It follows every member. It still needs a later listing of the station, and samples with a speed. |
+
+Seeds 9100000 to 9100199 and 9200000 to 9200799 passed with bundles, except for 9200179, in which `recover` needs `--accept-versions`.

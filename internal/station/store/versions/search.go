@@ -33,7 +33,7 @@ func (t *Table) FindBatches(paths []string) (numbers map[int64]bool, _ error) {
 func (t *Table) ContainsText(batch *Batch, texts []string) (isFound bool, _ error) {
 	err := t.db.Transact(func(tx *database.Tx) error {
 		for row := range tx.Query("SELECT paths FROM names WHERE first BETWEEN ? AND ?", getNumber(batch, 0), getNumber(batch, batch.Count-1)) {
-			// SQLite's instr takes 16 ns for a byte.
+			// SQLite's instr compares one byte at a time.
 			if isFound = slices.ContainsFunc(texts, func(text string) bool { return bytes.Contains(row.GetBytes(0), []byte(text)) }); isFound {
 				break
 			}

@@ -1,0 +1,83 @@
+# The station's share of a small file
+
+## Problem
+
+After [bursts](bursts.md), `send` of a directory took 56 us of CPU for a file of 1 kB, as much as both hops of `rsync`. No other interface had been timed.
+`bench/count/interfaces.py` showed a watch at 158 us, a repeated `send` at 126, and a request without sizes, which the command of release 0.4.0 makes, at 99.
+
+Unless a table says otherwise, figures are from four cores of a 32-core VM with a load average of 45 to 150, on tmpfs. Its wall times vary by a factor of two, so the steps are compared by CPU time.
+
+## The limit
+
+| work for a file of 1 kB | us |
+| --- | --- |
+| the command lists it: `getdents` and `lstat` | 2.3 |
+| eight system calls read it: `openat`, two `fstat`, two for the lease, two `pread`, `close` | 5.5 |
+| SHA-256 | 0.9 |
+| 1.3 kB are written to the spool, on tmpfs | 1.0 |
+| sum | 9.7 |
+
+These are shares of a profile, so they are the present calls' cost and no proven minimum.
+
+## What each step gained
+
+200,000 random files, three alternating runs of each commit.
+
+| commit | step | daemon, us | command, us |
+| --- | --- | --- | --- |
+| 8a06dfbd | | 46 to 48 | 8.4 to 9.5 |
+| 5c748fc8 | the tests for noise and for miniSEED read words, and the first only 512 bytes | 43 to 47 | |
+| 2faab0a8 | 32 entries share a row of the version table | 41 to 45 | |
+| ebea6500 | 8 system calls instead of 12, relative to the directory; one coder for a burst; no `source` for a member | 32 to 33 | |
+| 86627de6 | a binary request; the command remembers only the paths that can collide | 28 to 36 | 4.4 to 5.4 |
+| db0fd936 | a burst is tested for compressibility as a whole | 22 to 28 | |
+
+The last step treats a burst as a chunk of a large file is treated. One compressible file among a thousand dense ones may thus be stored as it is.
+
+## The other interfaces
+
+- **A watch** takes a run of new short files from the head of its queue as a burst, and what that leaves returns to the head. A second queue for bursts would have given a full station's last space to
+  newer files. The scan asks once for 64 paths whether they are new, and a task keeps its ID for the index. That removed five lookups of each file: 158 us became 61.
+- **A repeated `send`** compares in the burst, which also stores a changed file as the next version: 126 us became 68. Two fifths of that are the lookups of each path and its ancestors.
+- **A request without sizes** lets the daemon read them: 99 us became 40.
+- **One `send` for each file** takes 20 ms, of which `courier version` takes 10. Two TLS handshakes and the daemon's threads take most of the rest. I changed nothing.
+
+## What a station holds
+
+A station among 500 had peaked at 249 MiB with few pending files. Its heap profile had 79 MB: 39 of buffers, 21 of zstd encoders, and 8 of the filter in `sequence`. The rest is garbage up to the collector's
+limit of 208 MiB, and 38 MiB of code. So a busy station reaches about 240 MiB by design, whatever its backlog.
+
+It could also exceed that. 20,000 files of lognormal sizes around 11 kB peaked at 243 to 315 MiB in eleven runs. Two requests had 1,024 sources open, each with 128 to 256 KiB that no budget counted.
+`ingest.Throttle` gives each request or queue 12 MiB, and the peak is 229 to 244 MiB. A budget for the whole station would let one hung share stop all sources. For the same reason an acceptance counts
+for only a second. Several commands at once still add up.
+
+## Ten million watched files
+
+Sparse files of 128 bytes in 1,000 directories were accepted at 28,300 a second, with 76 us each and a peak of 230 MiB. The store took 7.0 GiB. After a restart the node was ready in 0.15 s, the first block
+left after 0.11 s, the page took 0.31 s, and a relay had all files after 1.4 s. With two million, a contact had waited 35 s for the first scan. It no longer does if the tree has an index.
+
+Beyond 32,768, **ignored files** are only counted, and a **failed file** becomes an entry of the index without a version. I rejected two simpler rules for those. Stopping at the limit, as with
+refusals, lets unreadable files block the good ones. Forgetting them spends each scan's work time on the same first failures.
+
+A search for one name reads only the table of names, at 0.13 to 0.17 s for a million files instead of 0.5. Most of that is reading pages.
+
+## Wrong guesses
+
+- I took `isNoise` for a victim of disabled store bypass. That was not the case, and counting from registers gained little.
+- The version's ID in each verification cost 50 more bytes for every file in memory, which `TestMemoryPerFileIsBounded` caught. It is now in the tracked file.
+- I removed `GetMemberIDs` as a mere forwarder, but `node` found it through an optional interface, and no test noticed. A compile-time assertion now guards it.
+- I blamed SQLite's `instr` for 5 s of a search among ten million. The pattern had no match as a glob, so the command searched twice.
+
+## The index files stay
+
+`index.log` is the only record of a resend that shares a kept copy, and of a loss, and release 0.4.0 reads it after a failed trial. Rows for the files that travel alone would be a third form beside it and the
+sources in memory. `history.log` is the authority from which its table is rebuilt. `tips/`, `improvements` and the watch log are small caches whose owners need no query.
+
+## What stands in the way
+
+- **The profile is flat.** Beyond the limit's 10 us, 4 are SQLite and its log, 2 the closing of bundles, 3 the collector and the allocator, and 2 the command's own work. The table's one connection allows about 260,000 files a second.
+- **Compressible files cost more:** about 30 us for 1 kB of text, and 300 us for 1 kB of samples, whose trials of array formats dominate. A burst could reuse its last guess, but a lost copy keeps its ID only if its payload can be reproduced.
+- **A scan is one goroutine,** which limits a watch to about 40,000 new files a second. A tree with two files in each directory takes twice the CPU time.
+- **Files that were accepted under 0.4.0** still have a source of 640 bytes each. Relays hold their pieces under their own IDs, and their spool files are no batches.
+- **`store.Station` still has 286 methods, against 298 before.** The disk's space, the claims of refused files, the numbers of parts and the basis files of 0.2.0 now have types of their own. Kept copies, deltas, resends and reviews share the
+  graph of sources and its mutex.
