@@ -34,7 +34,7 @@ func (h *History) Scan(ctx context.Context, filter Filter, visit func(*Entry) er
 		return visit(entry)
 	}
 	x, segments, end := h.splitLog(&filter)
-	if filter.IsNewestFirst {
+	if segments = x.table.omitSegments(segments, &filter.Pattern); filter.IsNewestFirst {
 		slices.Reverse(segments)
 	}
 	var damageErr error
@@ -85,7 +85,10 @@ func (h *History) CountCandidates(filter Filter) int {
 }
 
 // An offsetRange holds the entries of a segment.
-type offsetRange struct{ start, end int64 }
+type offsetRange struct {
+	start, end int64
+	number     int
+}
 
 // splitLog returns the current index, those of its segments that may match filter, and the end of its log.
 func (h *History) splitLog(filter *Filter) (x *index, segments []offsetRange, logEnd int64) {
@@ -94,7 +97,7 @@ func (h *History) splitLog(filter *Filter) (x *index, segments []offsetRange, lo
 	x, logEnd = h.index, h.index.log.Size()
 	all, position := x.summary.segments, cmp.Or(filter.Cursor, &Cursor{}).Position
 	for i := range all {
-		r := offsetRange{all[i].startOffset, logEnd}
+		r := offsetRange{all[i].startOffset, logEnd, i}
 		if i+1 < len(all) {
 			r.end = all[i+1].startOffset
 		}

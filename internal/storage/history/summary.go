@@ -138,10 +138,11 @@ func (s *summary) listDayTotals() []DayTotal {
 
 // summaryRows are the rows of a summary that some entries have changed.
 type summaryRows struct {
-	ids          custody.IDSet // all those of the entries' stations
-	totals       []DayTotal
-	segments     []segment
-	firstSegment int
+	ids            custody.IDSet // all those of the entries' stations
+	totals         []DayTotal
+	segments       []segment
+	firstSegment   int
+	isLastComplete bool // of segments
 }
 
 // selectRows returns the rows of the last entryCount entries, which are in groups.
@@ -153,7 +154,7 @@ func (s *summary) selectRows(groups map[DayGroup]bool, entryCount int) (rows sum
 		return cmp.Or(cmp.Compare(a.Day, b.Day), cmp.Compare(a.Station, b.Station), cmp.Compare(a.Outcome, b.Outcome))
 	})
 	rows.firstSegment = (s.rowCount - entryCount) / segmentRows
-	rows.segments = slices.Clone(s.segments[rows.firstSegment:])
+	rows.segments, rows.isLastComplete = slices.Clone(s.segments[rows.firstSegment:]), s.rowCount%segmentRows == 0
 	return rows
 }
 

@@ -39,7 +39,8 @@ CREATE TABLE days (
 CREATE TABLE segments (
 	number INTEGER PRIMARY KEY, position INTEGER NOT NULL, oldest_time INTEGER NOT NULL, newest_time INTEGER NOT NULL,
 	stations BLOB NOT NULL, has_marker INTEGER NOT NULL);
-CREATE TABLE checkpoint (id INTEGER PRIMARY KEY, state BLOB NOT NULL)`}
+CREATE TABLE checkpoint (id INTEGER PRIMARY KEY, state BLOB NOT NULL)`,
+	`CREATE TABLE names (block INTEGER, segment INTEGER, bits BLOB NOT NULL, PRIMARY KEY (block, segment)) WITHOUT ROWID`}
 
 const (
 	tableCacheBytes = 8 << 20
@@ -202,7 +203,12 @@ func (t *table) apply(u *update) error {
 	if err != nil {
 		return err
 	}
+	nameFilters, err := u.buildNameFilters()
+	if err != nil {
+		return err
+	}
 	return t.transact(func(tx *database.Tx) error {
+		writeNameFilters(tx, u.rows.firstSegment, nameFilters)
 		for _, c := range u.claims {
 			tx.Exec(`INSERT INTO claims VALUES (?, ?, ?, ?, ?)
 				ON CONFLICT DO UPDATE SET sequence = excluded.sequence, position = excluded.position WHERE excluded.sequence >= sequence`,
