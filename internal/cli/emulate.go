@@ -62,7 +62,7 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 			if err := share.parseInto(command, &options); err != nil {
 				return err
 			}
-			loaded, err := scenario.Load(arguments[0])
+			loaded, err := loadScenario(arguments[0])
 			if err != nil {
 				return err
 			}

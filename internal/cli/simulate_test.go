@@ -28,6 +28,7 @@ func TestPlanningCommands(t *testing.T) {
 		{"simulate smoke --policy flood", 2, `unknown policy "flood"`},
 		{"simulate smoke --load 0", 2, "--load is 0"},
 		{"simulate missing", 1, "nodes.csv"},
+		{"compare govan", 1, "courier scenario generate govan govan"},
 		{"compare plan --deadline 0", 0, "wrote comparison.html"},
 		{"compare plan --deadline 0 --policy first", 0, "The bottleneck is"},
 		{"compare plan smoke", 2, "--seeds"},

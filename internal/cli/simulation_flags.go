@@ -3,11 +3,14 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"courier/internal/config"
 	"courier/internal/evaluation/scenario"
+	"courier/internal/evaluation/scenario/generator"
 	"courier/internal/evaluation/scorecard"
 	"courier/internal/evaluation/simulator/compare"
 	"courier/internal/format/manifest"
@@ -73,5 +76,14 @@ func (f *simulationFlags) loadScenario(source scorecard.Source) (*scenario.Scena
 }
 
 func newDirectorySource(directory string) scorecard.Source {
-	return scorecard.Source{Name: directory, Load: func() (*scenario.Scenario, error) { return scenario.Load(directory) }}
+	return scorecard.Source{Name: directory, Load: func() (*scenario.Scenario, error) { return loadScenario(directory) }}
+}
+
+// loadScenario is [scenario.Load] with a hint for a preset that has not been generated.
+func loadScenario(directory string) (*scenario.Scenario, error) {
+	loaded, err := scenario.Load(directory)
+	if errors.Is(err, fs.ErrNotExist) && slices.Contains(generator.ListPresets(), directory) {
+		return nil, addHint(err, "create the directory with 'courier scenario generate %s %[1]s'", directory)
+	}
+	return loaded, err
 }
