@@ -29,7 +29,7 @@ func BuildGroupFiles(directory string, settings config.Config) (member.Files, er
 			{Name: "output", Path: filepath.Clean(layout.OutputDirectory), IsContent: true, IsRequired: true},
 			{Name: "versions", Path: layout.GetVersionsDirectory(), IsContent: true},
 			{Name: "duplicates", Path: layout.GetDuplicatesDirectory(), IsContent: true},
-			{Name: "growing", Path: layout.JoinWorkPath(tree.GrowingDirectoryName), IsContent: true},
+			{Name: "growing", Path: layout.JoinWorkPath(tree.GrowingDirectoryName), IsContent: true, HasStateLinks: true},
 			{Name: "unconfirmed", Path: layout.GetUnconfirmedDirectory(), IsContent: true},
 		},
 		Directory: layout.GetGroupDirectory(), SetAsideDirectory: layout.GetSetAsideDirectory(), IntentPath: filepath.Join(layout.GetLogDirectory(), "intents"),

@@ -305,7 +305,7 @@ func (e *export) listEntries(ctx context.Context, visit func(*entry) error) erro
 		}
 		if target := targetsByInode[vfs.GetStamp(info).Inode]; info.IsDir() {
 			next.kind = entryDirectory
-		} else if target.info != nil && e.layout.isContent(n) && vfs.IsSameFile(info, target.info) {
+		} else if target.info != nil && e.layout.findArea(n).HasStateLinks && vfs.IsSameFile(info, target.info) {
 			next.linked = target.name
 		}
 		return next

@@ -13,9 +13,11 @@ import (
 type Area struct {
 	Name, Path string
 	// IsContent marks an area of delivered files, which other programs may add to and remove from. In any other area
-	// the members have the same files, except for those that end with [vfs.TemporarySuffix]. A hard link
-	// from a content area to one of those shows its writes, and must be removed before that file is removed or replaced.
+	// the members have the same files, except for those that end with [vfs.TemporarySuffix].
 	IsContent bool
+	// HasStateLinks marks a content area whose hard links to the other areas show their writes on every member. Such a link
+	// must be removed before its target is removed or replaced.
+	HasStateLinks bool
 	// IsRequired marks an area that is never created, because its absence means that its disk is not mounted.
 	IsRequired bool
 	// MayHaveOtherData marks an area that can be a disk with other uses. A copy removes nothing but the content of the

@@ -24,7 +24,7 @@ var layout = mirror.Layout{
 	Areas: []mirror.Area{
 		{Name: "store", Path: "/store", IsRequired: true, MayHaveOtherData: true},
 		{Name: "basis", Path: "/work/basis"},
-		{Name: "output", Path: "/work/output", IsContent: true, IsRequired: true},
+		{Name: "output", Path: "/work/output", IsContent: true, IsRequired: true, HasStateLinks: true},
 		{Name: "versions", Path: "/work/versions", IsContent: true},
 	},
 	LocalPaths: []string{"/store/local"}, Directory: "/work/group", SetAsideDirectory: "/work/set-aside", IntentPath: "/store/intents",
