@@ -23,7 +23,7 @@ const (
 	memberKeyCount = 9
 )
 
-// TestGroupHistories runs a few of the histories of "-enable base-group".
+// TestGroupHistories runs a few of the histories of "-enable base-group", and requires the first to take the same course after the others.
 func TestGroupHistories(t *testing.T) {
 	if !isRuntimeSeeded {
 		t.Skip("needs the runtime that test/simulation/run builds")
@@ -31,9 +31,15 @@ func TestGroupHistories(t *testing.T) {
 	defer func(previous string) { *enabled = previous }(*enabled)
 	*enabled = string(featureBaseGroup)
 	keys := prepareProcess(t)
-	for seed := range uint64(10) {
-		current := newTrial(keys, seed, drawFeatures(t, seed))
+	const seedCount = 20
+	var digests []string
+	for index := range uint64(seedCount + 1) {
+		current := newTrial(keys, index%seedCount, drawFeatures(t, index%seedCount))
 		current.reportVerdict(t, current.runInBubble(t, (*trial).runRandomHistory))
+		digests = append(digests, current.trace.getDigest())
+	}
+	if digests[seedCount] != digests[0] {
+		t.Errorf("seed 0 has the trace %s, and had %s", digests[seedCount], digests[0])
 	}
 }
 

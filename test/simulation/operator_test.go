@@ -59,7 +59,9 @@ func (t *trial) drainFleet(stationTasks ...func(*machine)) bool {
 			return len(outstanding) == 0
 		}
 		t.trace.addEvent("round %d: %d outstanding", round, len(outstanding))
-		t.followRunbook(round, stationTasks)
+		if t.followRunbook(round, stationTasks); t.group != nil {
+			t.collectGarbage()
+		}
 		// The base files a growing file away only after days.
 		if round >= quickRoundCount || round >= 2 && rules.AwaitOnlyAbandonment(outstanding) {
 			t.history.IncrementCount("rounds that took days")

@@ -191,7 +191,7 @@ func (t *trial) runRandomHistory() {
 		workload.SelectOne(t.random, choices)()
 		// After a short delay, the next step strikes while the nodes still work on this one.
 		t.passTime(t.drawDuration(workload.SelectOne(t.random, []time.Duration{50 * time.Millisecond, 4 * time.Second})))
-		if index%100 == 99 {
+		if index%100 == 99 || t.group != nil && index%10 == 9 { // A group would reach maxHeapBytes.
 			t.collectGarbage()
 		}
 	}
