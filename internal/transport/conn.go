@@ -96,6 +96,8 @@ type tcpProgress struct {
 	timeoutCount uint8
 	// isDrained reports that the peer's kernel has acknowledged every written byte.
 	isDrained bool
+	// ackAge is the time since the last acknowledgement.
+	ackAge time.Duration
 }
 
 // silenceMonitor measures how long a Read has been waiting for the network. Time in which the
@@ -125,8 +127,9 @@ func (m *silenceMonitor) Read(buffer []byte) (int, error) {
 
 func (m *silenceMonitor) readWithTimeout(buffer []byte, timeout time.Duration) (int, error) {
 	var previous tcpProgress
-	for start, isFirstCheck := time.Now(), true; ; isFirstCheck = false {
-		m.readStart.Store(int64(start.Sub(processStart)))
+	start := time.Now()
+	m.readStart.Store(int64(start.Sub(processStart)))
+	for isFirstCheck := true; ; isFirstCheck = false {
 		if timeout == 0 {
 			return m.Conn.Read(buffer)
 		}
@@ -141,11 +144,13 @@ func (m *silenceMonitor) readWithTimeout(buffer []byte, timeout time.Duration) (
 		hasProgressed := progress.ackedBytes >= m.ackedBytes+minProgressBytes && !progress.isDrained
 		if addedCount := progress.dataPacketCount - previous.dataPacketCount; addedCount > 0 && !isFirstCheck {
 			m.repairPacketCount.Add(int64(addedCount))
-			hasProgressed = true
+			hasProgressed, progress.ackAge = true, 0
 		}
 		m.ackedBytes, previous = progress.ackedBytes, progress
 		if hasProgressed {
 			start = time.Now()
+			// The bytes may have been acknowledged long ago, and a dead link would then be dialed again an interval too late.
+			m.readStart.Store(max(m.readStart.Load(), int64(start.Sub(processStart)-progress.ackAge)))
 		} else if time.Since(start) >= timeout {
 			return count, err
 		}

@@ -40,3 +40,19 @@ func TestReadOutlastsTheRepairOfALostPacket(t *testing.T) {
 		})
 	}
 }
+
+func TestSilenceCountsFromTheLastAcknowledgement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		local, _ := net.Pipe()
+		defer local.Close()
+		start := time.Now()
+		monitor := &silenceMonitor{Conn: local, readProgress: func() tcpProgress { return tcpProgress{ackedBytes: 1 << 20, ackAge: time.Since(start)} }}
+		monitor.timeout.Store(int64(2 * MinSilenceTimeout))
+		go func() { _, _ = monitor.Read(make([]byte, 1)) }() // Close ends it.
+		time.Sleep(MinSilenceTimeout - time.Millisecond)
+		wasSilent := monitor.isSilent()
+		if time.Sleep(2 * time.Millisecond); wasSilent || !monitor.isSilent() {
+			t.Errorf("isSilent is %t before MinSilenceTimeout and %t after it, expected false and true", wasSilent, monitor.isSilent())
+		}
+	})
+}

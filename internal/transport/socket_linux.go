@@ -61,7 +61,8 @@ func readTCPInfo(conn *net.TCPConn) (info unix.TCPInfo) {
 func readTCPProgress(conn *net.TCPConn) tcpProgress {
 	info := readTCPInfo(conn)
 	isDrained := info.Unacked == 0 && info.Notsent_bytes == 0
-	return tcpProgress{info.Bytes_acked + uint64(info.Sacked+info.Dsack_dups)*uint64(info.Snd_mss), info.Data_segs_in, info.Retransmits, isDrained}
+	ackAge := time.Duration(info.Last_ack_recv) * time.Millisecond
+	return tcpProgress{info.Bytes_acked + uint64(info.Sacked+info.Dsack_dups)*uint64(info.Snd_mss), info.Data_segs_in, info.Retransmits, isDrained, ackAge}
 }
 
 func readTCPTraffic(conn *net.TCPConn) tcpTraffic {
