@@ -64,6 +64,12 @@ MUTATIONS = {
     "early-ack": Mutation(
         "base/store/deliver.go", "s.options.Observer.MarkDelivered(custody.NewIDSet(ids...))",
         "for _, id := range ids { next := id; next.Sequence++; s.options.Observer.MarkDelivered(custody.NewIDSet(id, next)) }", "P2 an ack follows"),
+    "group-early-ack": Mutation(
+        "base/group/replica.go", "r.node.Advance(ready)",
+        "for _, e := range ready.Entries { if r.isLeading() && !isMemberChange(e) && len(e.Data) > 0 { "
+        "r.output.Commands = append(r.output.Commands, Command{e.GetIndex(), e.Data}) } }; r.node.Advance(ready)", "P2|P3|a node serves", features="base-group"),
+    "group-empty-voter": Mutation(
+        "base/group/rejoin.go", "case isLate && !state.IsStale:", "case isLate || state.IsStale:", "P2|P3|a node serves", features="base-group"),
     "hook-destination": Mutation(
         "base/store/upload", "Destination: source,", "Destination: source[:0] + r.layout.GetOutputPath(entry).String(),", "P2 the hook's file"),
     "hook-order": Mutation("base/store/upload", "if !n.IsCurrent {", "if false {", "P3 the hook gets"),
