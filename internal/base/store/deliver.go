@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -25,14 +26,15 @@ const (
 	maxBatchPause    = 4 * time.Second
 	// The shortest batch shows what the fsyncs cost. Any longer one on a quick disk was busy, and a pause would only delay acks.
 	shortestBatchFactor = 20
-	// maxPausedFiles take the deliverer longer than its fsyncs, or else a hard disk has synced them in one batch.
-	maxPausedFiles = 1024
+	// maxQuickPause belongs to a disk whose shortest batch has taken 50 ms.
+	maxQuickPause  = time.Second
+	maxPausedFiles = 8192
 	// A disk that verifies maxPausedBytes within a pause loses little to a batch, and its relays would all wait for the last.
 	maxPausedBytes = 256 << 20
 )
 
-// partFileCount is above half of a batch of a hard disk, which is therefore not split.
-const partFileCount = 2100
+// partFileCount files take a quick disk longer than the fsyncs of a batch.
+const partFileCount = 2048
 
 // runDeliverer delivers files as they become verified. Those that do so during one batch share the
 // fsyncs of the next.
@@ -44,7 +46,7 @@ func (s *Store) runDeliverer() {
 		case <-s.deliveryRequests:
 		}
 		start := time.Now()
-		if s.deliverVerified() {
+		if s.deliverVerified(maxPause <= maxQuickPause) {
 			maxPause = min(maxPause, shortestBatchFactor*time.Since(start))
 		}
 		s.waitForNextBatch(min(s.computeBatchPause(time.Since(start)), maxPause))
@@ -75,7 +77,12 @@ func (s *Store) mayBatchGrow() bool {
 }
 
 // deliverVerified reports whether it has renamed a file.
-func (s *Store) deliverVerified() (hasRenamed bool) {
+func (s *Store) deliverVerified(isDiskQuick bool) (hasRenamed bool) {
+	minPartLength := math.MaxInt
+	if isDiskQuick {
+		minPartLength = partFileCount
+	}
+	minPartLength = cmp.Or(s.options.partFileCount, minPartLength)
 	s.deliveries.LockTree()
 	defer s.deliveries.UnlockTree()
 	queue := s.listDeliverable()
@@ -90,7 +97,7 @@ func (s *Store) deliverVerified() (hasRenamed bool) {
 		batch, waiting := s.deliveries.PlanBatch(queue)
 		batch = s.deferPinned(batch)
 		queue = waiting
-		s.deliveries.PublishBatch(batch, func(part []*delivery.Delivery) {
+		s.deliveries.PublishBatch(batch, minPartLength, func(part []*delivery.Delivery) {
 			hasRenamed = hasRenamed || slices.ContainsFunc(part, func(d *delivery.Delivery) bool { return d.Err == nil && d.NeedsRename() })
 			queue = append(queue, s.finishBatch(part)...)
 			err = s.deliveries.LogRenamed() // It includes the parts that it has failed to log.

@@ -199,7 +199,6 @@ func Open(options Options) (*Store, error) {
 	s.deliveries = delivery.New(s.lifetime, delivery.Options{
 		FS: s.fs, Layout: s.layout, Tree: s.tree, Staging: s.newStaging(),
 		CompareRuns: options.CompareRuns, Restore: options.Restore, GetRestoredAt: options.GetRestoredAt, Logger: options.Logger,
-		PartFileCount: cmp.Or(options.partFileCount, partFileCount),
 	})
 	s.notifier = upload.New(s.lifetime, upload.Options{
 		FS: s.fs, Layout: s.layout, Tree: s.tree, Deliveries: s.deliveries, Restore: options.Restore, Now: options.Now, Logger: options.Logger, Hook: options.Hook,

@@ -77,9 +77,9 @@ func (d *Delivery) CountAttempt() bool {
 // PublishBatch renames the files of batch into place, or sets their errors, and passes each of them to finish on the calling
 // goroutine. Before a rename, its intent and all ancestors of its destination are durable.
 //
-// The plans of a batch are independent, so a long one is split into parts that pass these steps as a pipeline.
-func (r *Registry) PublishBatch(batch []*Delivery, finish func(part []*Delivery)) {
-	partCount := len(batch) / r.options.PartFileCount
+// The plans of a batch are independent, so it is split into parts of at least minPartLength files, which pass these steps as a pipeline.
+func (r *Registry) PublishBatch(batch []*Delivery, minPartLength int, finish func(part []*Delivery)) {
+	partCount := len(batch) / minPartLength
 	if _, isGroup := r.fs.(vfs.Replicated); isGroup || partCount < 2 { // A group forgets all its intents once a part is logged.
 		r.prepareBatch(batch)
 		r.renameBatch(batch)

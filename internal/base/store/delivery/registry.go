@@ -45,8 +45,6 @@ type Options struct {
 	Restore     RestoreState
 	// GetRestoredAt, if not nil, returns when the base last noticed a restore.
 	GetRestoredAt func() time.Time
-	// PartFileCount is the shortest part of a batch that is worth its own fsyncs.
-	PartFileCount int
 	Logger        *slog.Logger
 }
 
