@@ -12,7 +12,7 @@ import (
 const (
 	// A coder takes coderBytes once it has used every method. It works on chunksPerCoder chunks, of which each takes its
 	// content and usually a shorter body.
-	coderBytes     = 24 << 20
+	coderBytes     = 30 << 20
 	chunksPerCoder = 3
 	chunkSlotBytes = ChunkBytes * 3 / 2
 	minChunkCount  = 8

@@ -123,14 +123,14 @@ func FuzzDecode(f *testing.F) {
 }
 
 func TestBoundedCodecGivesUpCodersAndKeepsWorking(t *testing.T) {
-	budget := buffer.NewBudget(144 << 20)
+	budget := buffer.NewBudget(152 << 20)
 	contacts := budget.OpenAccount(0, 1<<30)
-	codec := NewBoundedCodec(OpenMemory(budget, 144<<20))
+	codec := NewBoundedCodec(OpenMemory(budget, 152<<20))
 	content := generateText(rand.New(rand.NewPCG(1, 2)), 6*ChunkBytes)
 	for _, step := range []struct {
 		contactBytes  int64
 		maxCoderCount int
-	}{{0, 4}, {144 << 20, 1}} {
+	}{{0, 4}, {152 << 20, 1}} {
 		contacts.Charge(step.contactBytes)
 		result, err := codec.Encode(t.Context(), io.Discard, io.Discard, bytes.NewReader(content), int64(len(content)), nil)
 		if coderCount := len(codec.idleCoders); err != nil || result.Encoding.IsZero() || coderCount == 0 || coderCount > step.maxCoderCount {

@@ -9,7 +9,7 @@ import (
 
 // dataPathBytes is what a process of 256 MiB has left beside its code, its indexes, recycled buffers and garbage. See
 // journal/memory-budget.md.
-const dataPathBytes = 144 << 20
+const dataPathBytes = 152 << 20
 
 // memoryAccounts are the parts of the station's one budget.
 type memoryAccounts struct {
