@@ -62,6 +62,8 @@ The second follower steps in when the first misses a report, falls behind, or is
 
 ## What stands in the way
 
+This list is of the first version. [Throughput](base-group-throughput.md) and [the simulation](base-group-simulation.md) say what became of it.
+
 - **The leader sends files below 8 MiB twice.** Deferring those too would let a slow follower delay every ack.
 - **Each member creates each file,** and three reach about 40% of a single base on files of 1 kB. On one machine the three share a disk and its journal, so figures from there understate a real group.
 - A copy of everything onto a tree that is not empty removes nothing from the content areas, and can bring back files that were taken. A file that the hook has removed

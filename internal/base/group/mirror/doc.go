@@ -8,7 +8,9 @@
 //	leader*.go, committer.go         the leader's file system
 //	mirror.go, apply.go, step.go     applying commands, and replaying them after a crash
 //	content.go, release.go           the bytes that travel beside the log
+//	segment.go, sources.go           receiving and staging the files of a command
 //	export.go, import.go             copying the directories to a member that the log cannot bring up to date
+//	placement.go                     giving each copied file its name once
 //	supplement.go                    what one member's copy lacks, or has damaged
 //
 // The package has no network and no consensus. docs/formats/group.md describes its files and messages.

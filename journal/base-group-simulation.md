@@ -1,0 +1,80 @@
+# The simulation of a group on the real base
+
+## Problem
+
+`-enable base-group` flagged 11 of the seeds 4000 to 4599. Its checker counted equal files in each tree, so nobody could say which of them were the product's. Its histories had three
+members and no change of members, no disk image and no clock step on a follower, and nobody had reviewed what it tolerated.
+
+## What identifies an appearance
+
+| Option | Verdict |
+| --- | --- |
+| The n-th file with these bytes and this time (before) | A revert, a rename that a power loss has undone, and a member that starts in the middle all shift n. |
+| The file's ID | A follower does not know it, and one ID can be delivered twice on request. |
+| The inode of the staged name | The leader no longer has a staged name. |
+| **The index of the command that has placed it, which the member reports** | The trees are still observed from outside. A member that repeats a delivery under the same index shows it twice, and under another index shows the rules a second appearance, so a wrong report hides nothing. |
+
+The rules judge each delivery where it first appears. Each member must show it at most once, and never after a newer one.
+
+## The 11 seeds
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 4281, 4508 | A lost state file made a member copy everything, including files that its uplink had taken. | A new need: all state, but only the changes of the content areas. A new store on the old output disk uses it too. |
+| 4384, 4509, 4520 | A copy of everything removed nothing, so files that the hook had taken stayed. This was also the known bug `new_store_keeps_files_that_hook_removed`. | The checkpoint survives the loss of the log. The change log says which names the group has removed, as opposed to those that a program has taken. |
+| 4338 | Probably the same, after five copies: a copy emptied the change log, so soon no member had it. | A copy brings the source's change log along. |
+| 4135 | A copy repeated a file that a command had placed after the last checkpoint. | It looks for absent staged files first. Its own files are recorded before their renames, as deliveries are. |
+| 4222 | Probably a link that a deposed leader had made before its commit. | A link waits for its commit. |
+| 4076, 4139, 4514 | the checker | above |
+
+A seed takes another course after any change of the code, so the causes are from the traces, and the evidence for the fixes is the sweeps below.
+
+## What the new faults found
+
+| Fault | Since | Fix |
+| --- | --- | --- |
+| **A clean stop during a copy made it count as complete.** The member then lacked files for good, and said that it had caught up (1 of 700 seeds). | the first version | The copy returns the context's error. |
+| **Two wiped members of five never rejoined.** Each needs the other's answer, and neither knew the other's address. | the first version | Reports list the members. |
+| A wiped member waited forever for a dead one that had since been removed. | the first version | It probes until it has rejoined. |
+| A follower set its link to a version aside when the leader's hook had taken the leader's. | the first version | An equal file counts as the result. |
+| A copy linked a delivered file to its basis again, so it appeared twice. | the first version | Only `growing` keeps such links. |
+| The leader lost a committed file at a power cut, because its directory in staging was new. | [this redesign](base-group-throughput.md), before it was in use | It syncs the parent too. |
+
+## The tolerances
+
+| Before | Now |
+| --- | --- |
+| With an uplink the trees were not compared. | A member may lack a file only if its own uplink has taken it, or if it has copied from members of which one has. |
+| `set-aside/` was ignored in half of the trials, and after any lost disk. | It must be empty, unless there is an uplink, a copied tree, or a moving hook and a copy. Those cannot tell an older version from a user's file. |
+| Links of a deposed leader in `versions/` were ignored. | They no longer exist. |
+| With bit rot no pack was compared, and every index might differ by all flips. | A file may differ by its own flips, or be absent if a fault has deleted it. |
+| The uplink stayed away from every rebuilt tree. | Only from a copied one. |
+| The hook of a growing file may be 45 s late after a fault. | unchanged |
+| | **New:** a member may lack a file that its own hook has removed within 45 s before the end of its term. The others keep it if the same member leads again, because nothing says that it was archived. |
+| | **New:** the pieces that the base has listed are forgotten at each term, because staging is on one member. |
+| | **New:** `growing/` is judged only while its member leads. After a power loss it is torn until the member has applied its log again. |
+| | **New:** no byte flips in staging while a command may deliver a file from there. The member would deliver the flipped byte into its own tree, as it would have from `group/content`. |
+
+A disk is lost only when every member has caught up, and a restored image starts while the others are reachable. Those are the limits of the promise. A pause holds a member's packets and disk, but not its timers.
+
+## Determinism
+
+Of 240 old trials, 2 reached the heap limit of 1 GiB, at which the collector starts at a moment that depends on the earlier trials. A group's trial now collects at fixed points and peaks at 180 MB. That is the only cause that I found, and it is
+not proven: both of those trials had the same trace alone. No seed differed in 60 that ran alone and in a batch, or in 85 that ran in two different batches.
+
+## Cost
+
+A history takes 1.0 s of CPU, although it has more members and faults than the old one of 1.2 s. A cache of valid signatures saved an eighth. The rest is flat: no part has more than 9%, and the idle traffic of the members has about 25%.
+
+## Results
+
+SWEEP_RESULTS
+
+A mutant whose leader applies its entries before their commit is caught at seed 51, and one whose empty member votes at seed 470 (`test/promises/mutate.py --only group-early-ack --only group-empty-voter`). The first shows as members with different
+files, and the second as a group that never catches up. Both seeds pass without the mutation.
+
+## What remains
+
+- No member checks its copy of the state against another's. A damaged index is repaired only once its member leads, and a copy can spread it.
+- A link in `versions/` that a program has taken comes back if a crash repeats its command. It has the same inode, and the checker does not count it.
+- The change log drops what every member has once it has 4 MiB. A tree from an older image is compared whole, and keeps what the hook has removed since.
