@@ -92,6 +92,7 @@ func (s *Store) deliverVerified(isDiskQuick bool) (hasRenamed bool) {
 		if err = s.layout.CheckMounted(s.fs); err != nil {
 			break
 		}
+		s.clearGroupIntents()
 		s.describeQueue(queue)
 		s.deliveries.AdmitPinsBeside(queue)
 		batch, waiting := s.deliveries.PlanBatch(queue)

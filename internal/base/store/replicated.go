@@ -36,19 +36,14 @@ type groupDeliverer struct {
 }
 
 func (s groupDeliverer) LogIntents(batch []*delivery.Delivery) {
-	paths := make([]history.PathKey, len(batch))
-	for index, d := range batch {
-		paths[index] = d.Entry.PathKey()
-	}
-	isUnrelated, _ := s.history.SelectUnrelated(paths) // After an error, a member sets its occupant aside.
 	for _, d := range batch {
 		description := vfs.RenameDescription{SHA256: d.Entry.SHA256}
 		d.Err = appendIntentRecord(func(record []byte) (int64, error) {
 			description.Intent = record
 			return 0, nil
 		}, d)
-		if d.Entry.Outcome == history.Delivered && !isUnrelated[d.Entry.PathKey()] {
-			if latest, _ := s.history.GetLatest(d.Entry.PathKey()); latest != nil {
+		if d.Entry.Outcome == history.Delivered && !d.IsUnrelated {
+			if latest, _ := s.history.GetLatest(d.Entry.PathKey()); latest != nil { // After an error, a member sets its occupant aside.
 				description.OccupantPath, description.OccupantBytes = s.layout.GetVersionPath(latest).String(), latest.SizeBytes
 			}
 		}
@@ -56,11 +51,11 @@ func (s groupDeliverer) LogIntents(batch []*delivery.Delivery) {
 	}
 }
 
-func (s groupDeliverer) FinishLogging(batch []*delivery.Delivery, err error) {
-	if err == nil {
-		s.replicated.ClearIntents()
+// clearGroupIntents requires the history to have every rename, and the tree to be locked.
+func (s *Store) clearGroupIntents() {
+	if replicated, isGroup := s.fs.(vfs.Replicated); isGroup {
+		replicated.ClearIntents()
 	}
-	s.deliverer.FinishLogging(batch, err)
 }
 
 // replayGroupIntents adds the intents of the renames that an earlier leader has committed.

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 
 	"courier/internal/base/store/placement"
 	"courier/internal/base/store/tree"
@@ -40,7 +41,9 @@ type Delivery struct {
 	IsAnsweredInquiry bool
 	// IsMember reports that SourcePath is in a subdirectory of the staging directory.
 	IsMember bool
-	Err      error
+	// IsUnrelated reports that the plan has found no entry of the history for the path.
+	IsUnrelated bool
+	Err         error
 
 	decision      placement.Decision
 	mayBeLastCopy bool // see [Registry.mayBeLastCopy]
@@ -80,9 +83,9 @@ func (d *Delivery) CountAttempt() bool {
 // The plans of a batch are independent, so it is split into parts of at least minPartLength files, which pass these steps as a pipeline.
 func (r *Registry) PublishBatch(batch []*Delivery, minPartLength int, finish func(part []*Delivery)) {
 	partCount := len(batch) / minPartLength
-	if _, isGroup := r.fs.(vfs.Replicated); isGroup || partCount < 2 { // A group forgets all its intents once a part is logged.
+	if partCount < 2 {
 		r.prepareBatch(batch)
-		r.renameBatch(batch)
+		r.beginRenames(batch)()
 		finish(batch)
 		return
 	}
@@ -97,9 +100,14 @@ func (r *Registry) PublishBatch(batch []*Delivery, minPartLength int, finish fun
 	}()
 	go func() {
 		defer close(renamed)
+		var waits sync.WaitGroup
+		defer waits.Wait()
 		for part := range prepared {
-			r.renameBatch(part)
-			renamed <- part
+			waitForRenames := r.beginRenames(part)
+			waits.Go(func() {
+				waitForRenames()
+				renamed <- part
+			})
 		}
 	}()
 	for part := range renamed {
@@ -143,18 +151,16 @@ func (r *Registry) prepareBatch(batch []*Delivery) {
 	runStep(batch, func(*Delivery) error { return directoryErr })
 }
 
-func (r *Registry) renameBatch(batch []*Delivery) {
-	if batch = selectRenames(batch); len(batch) == 0 {
-		return
-	}
+// beginRenames returns the function that waits for them, which only those of a base group need.
+func (r *Registry) beginRenames(batch []*Delivery) (waitForRenames func()) {
+	batch, waitForRenames = selectRenames(batch), func() {}
 	confined := r.tree.Confined
 	if replicated, isGroup := r.fs.(vfs.Replicated); isGroup {
 		renames := replicated.StartBatch(confined)
-		confined = renames
-		defer func() {
+		confined, waitForRenames = renames, func() {
 			errs := renames.Finish()
 			runStep(batch, func(d *Delivery) error { return errs[d.SourcePath] })
-		}()
+		}
 	}
 	concurrency.RunEach(maxRenamerCount, slices.Collect(slices.Chunk(batch, filesPerRenamer)), func(run []*Delivery) error {
 		vfs.ShareParents(confined, func(confined vfs.Tree) {
@@ -162,6 +168,7 @@ func (r *Registry) renameBatch(batch []*Delivery) {
 		})
 		return nil
 	})
+	return waitForRenames
 }
 
 // checkSource is the last step before the rename of d. It hashes a staged file again unless that has its VerifiedStamp,

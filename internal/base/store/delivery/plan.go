@@ -56,7 +56,7 @@ func (r *Registry) PlanBatch(queue []*Delivery) (batch, waiting []*Delivery) {
 	isPlanned := p.planUnrelated(queue)
 	batch = make([]*Delivery, 0, len(queue))
 	for i, d := range queue {
-		if d.Err == nil && !isPlanned[i] {
+		if d.IsUnrelated = p.isUnrelated[d.Entry.PathKey()]; d.Err == nil && !isPlanned[i] {
 			d.Err = p.planStagedFile(d)
 		}
 		if errors.Is(d.Err, ErrUndecided) {
