@@ -229,6 +229,19 @@ func TestLearnerStartsAfterAnotherLearnerHasAnsweredAsStale(t *testing.T) {
 	w.runUntil("second promotion", 300, late.isVoter)
 }
 
+func TestWipedMemberRejoinsOnceADeadOneIsRemoved(t *testing.T) {
+	w := newWorld(t, 1)
+	w.growGroup(5)
+	wiped, dead := w.machines[3], w.machines[4]
+	dead.crash()
+	wiped.crash()
+	wiped.disk = newDisk()
+	wiped.start()
+	w.runTicks(20)
+	w.runUntil("removal", 200, func() bool { return w.changeMembers(dead, false) })
+	w.runUntil("rejoin", 1000, func() bool { return wiped.getSavedTerm() > 0 })
+}
+
 func TestOrderedCommandWaitsForTheContentOfAnEarlierOne(t *testing.T) {
 	w, leader, first, second := newGroup(t, 1)
 	w.isProducing, first.isIgnoringRequests, second.isIgnoringRequests = false, true, true

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"courier/internal/base/group"
 	"courier/internal/format/wire"
@@ -87,25 +88,44 @@ func (m *Mirror) verifyContent(ctx context.Context, description []byte) error {
 	return nil
 }
 
-// minBarrierCount files take longer with an fsync each than with one sync of their file system.
-const minBarrierCount = 64
+const (
+	// minBarrierCount files take longer with an fsync each than with one sync of their file system.
+	minBarrierCount = 64
+	// After barrierTimeout the barrier is waiting for other data, so the files get fsyncs.
+	barrierTimeout = time.Second
+)
 
 // syncAndClose skips nil. The files are on one file system.
 func syncAndClose(files []vfs.File) error {
 	files = slices.DeleteFunc(slices.Clone(files), func(file vfs.File) bool { return file == nil })
-	if len(files) >= minBarrierCount {
-		if barrier, err := vfs.StartBarrier(files); err == nil {
-			err = cmp.Or(barrier.Finish()...)
-			for _, file := range files {
-				err = cmp.Or(err, file.Close())
-			}
-			return err
+	errs := syncWithBarrier(files)
+	if errs == nil {
+		for _, file := range files {
+			_ = file.StartWriteback(0, 0) // The fsync reports any error.
 		}
+		errs = concurrency.RunEach(vfs.MaxConcurrentSyncs, files, vfs.File.Sync)
 	}
 	for _, file := range files {
-		_ = file.StartWriteback(0, 0) // The fsync reports any error.
+		errs = append(errs, file.Close())
 	}
-	return cmp.Or(concurrency.RunEach(vfs.MaxConcurrentSyncs, files, func(file vfs.File) error { return errors.Join(file.Sync(), file.Close()) })...)
+	return cmp.Or(errs...)
+}
+
+// syncWithBarrier returns the error of each file, or nil if it has not synced them.
+func syncWithBarrier(files []vfs.File) []error {
+	if len(files) < minBarrierCount {
+		return nil
+	}
+	barrier, err := vfs.StartBarrier(files)
+	if err != nil {
+		return nil
+	}
+	select {
+	case <-barrier.Done():
+		return barrier.Finish()
+	case <-time.After(barrierTimeout):
+		return nil
+	}
 }
 
 // linkOrCopy gives the file at sourcePath a second name, or a synced copy on a file system without hard links.
