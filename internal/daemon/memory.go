@@ -27,6 +27,8 @@ const (
 	// runtimeBytes of it are stacks and the allocator's own.
 	stationMemoryBytes = 208 << 20
 	runtimeBytes       = 24 << 20
+	// relayMemoryBytes is the same for the 128 MiB of a relay.
+	relayMemoryBytes = 96 << 20
 )
 
 // garbageLimit lets garbage grow to the size of the live heap, as by default, but beyond maxBytes only to
@@ -42,7 +44,7 @@ type garbageLimit struct {
 func selectGarbageLimit(role fleet.Role) garbageLimit {
 	switch role {
 	case fleet.RoleRelay:
-		return garbageLimit{16 << 20, 25, 0}
+		return garbageLimit{16 << 20, 25, relayMemoryBytes}
 	case fleet.RoleStation:
 		return garbageLimit{64 << 20, 40, stationMemoryBytes}
 	}
@@ -80,7 +82,7 @@ func (g garbageLimit) apply(ctx context.Context) {
 		liveBytes := readMetric("/gc/heap/live:bytes")
 		debug.SetGCPercent(g.computePercent(liveBytes))
 		if g.memoryBytes > 0 {
-			neededBytes := computeNeededBytes(liveBytes)
+			neededBytes := g.computeNeededBytes(liveBytes)
 			buffer.AdjustRetention(int64(g.memoryBytes) - int64(neededBytes))
 			debug.SetMemoryLimit(int64(max(g.memoryBytes, neededBytes)))
 		}
@@ -89,9 +91,9 @@ func (g garbageLimit) apply(ctx context.Context) {
 }
 
 // computeNeededBytes returns the least memory for a live heap. Garbage gets a tenth of that heap, or what the heap exceeds
-// targetHeapBytes by, so that a station with a large index does not collect all the time.
-func computeNeededBytes(liveBytes uint64) uint64 {
-	return liveBytes + max(liveBytes/10, liveBytes-min(liveBytes, targetHeapBytes)) + runtimeBytes
+// memoryBytes by, so that a node with a large index does not collect all the time.
+func (g garbageLimit) computeNeededBytes(liveBytes uint64) uint64 {
+	return liveBytes + max(liveBytes/10, liveBytes-min(liveBytes, g.memoryBytes)) + runtimeBytes
 }
 
 func (g garbageLimit) computePercent(liveBytes uint64) int {
