@@ -108,6 +108,18 @@ func TestGatewayTakesTheAnswerToAPieceQueryOfAnotherStationToTheBase(t *testing.
 	}
 }
 
+func TestFormerHolderIsNotPartOfAContact(t *testing.T) {
+	f := buildLargeFleet(t, maxMediumFleetCount+1)
+	holder := f.relays[1]
+	holdChunks(holder, firstTestStationID, 1, onePiece)
+	runContact(t, holder, f.gateway)
+	f.base.Acknowledge(NewIDRange(manifest.FileID{Station: firstTestStationID}, ChunkSize))
+	runContact(t, f.gateway, f.base)
+	if runContact(t, f.relays[0], f.gateway); f.relays[0].GetProfile(holder.self.id) != nil || f.gateway.authorByID[holder.self.id].findFeed(firstTestStationID) == nil {
+		t.Error("the station's relay has got the former holder's profile, or the gateway never had its holdings")
+	}
+}
+
 func TestCutPieceSubscribesARelayToItsAck(t *testing.T) {
 	f := buildLargeFleet(t, maxMediumFleetCount+1)
 	id := manifest.FileID{Station: f.stations[1].self.id, Epoch: 3}

@@ -219,7 +219,11 @@ func (l *Ledger) appendScopedTopics(topics []topic, changed topic, peer *Summary
 		}
 		return topics
 	}
-	if a := l.authorByID[changed.node]; a == nil || !l.isFeedInScope(a, changed.station, peer) {
+	a := l.authorByID[changed.node]
+	if a == nil || !l.isFeedInScope(a, changed.station, peer) {
+		return topics
+	}
+	if f := a.findFeed(changed.station); l.IsLargeFleet() && (f == nil || !f.hasEntries()) { // Each station has many former holders.
 		return topics
 	}
 	if last := len(topics) - 1; last < 0 || topics[last].kind != 0 || topics[last].node != changed.node {
