@@ -179,7 +179,7 @@ func (k *Keyring) Verify(author fleet.NodeID, message, signature []byte) (fleet.
 		}
 		return fleet.RoleAuthority, nil
 	}
-	signer, err := k.findSigner(author, message, signature)
+	signer, err := k.findSigner(author, message, signature, ed25519.Verify)
 	if err != nil {
 		return 0, err
 	}
@@ -187,22 +187,6 @@ func (k *Keyring) Verify(author fleet.NodeID, message, signature []byte) (fleet.
 		return 0, describeKey(signer, ErrRevoked)
 	}
 	return signer.Role, nil
-}
-
-// VerifyHint is [Keyring.Verify] for a statement about the present state of author. The error wraps
-// [ErrSuperseded] for the replaced key of a relay, whose pieces no contact can fetch. The hints of a replaced
-// station or base stay valid, because its successor recovers the catalogue and the requests from them.
-func (k *Keyring) VerifyHint(author fleet.NodeID, message, signature []byte) (fleet.Role, error) {
-	signer, err := k.findSigner(author, message, signature)
-	if err != nil {
-		return 0, err
-	}
-	err = k.CheckPeer(signer)
-	// A relay merges its predecessor's hints in order to publish above them.
-	if errors.Is(err, ErrSuperseded) && (signer.Role != fleet.RoleRelay || author == k.self) {
-		err = nil
-	}
-	return signer.Role, err
 }
 
 // VerifyFile implements [manifest.Verifier]. A revoked key stays valid for the files within the
@@ -213,7 +197,7 @@ func (k *Keyring) VerifyFile(id manifest.FileID, message, signature []byte) erro
 		_, err := k.Verify(fleet.Authority, message, signature)
 		return err
 	}
-	signer, err := k.findSigner(id.Station, message, signature)
+	signer, err := k.findSigner(id.Station, message, signature, ed25519.Verify)
 	if err != nil {
 		return err
 	}
@@ -243,20 +227,20 @@ func (k *Keyring) FindSignerGeneration(m *manifest.Manifest) uint64 {
 		return certificates[0].Generation
 	}
 	message, signature := m.SplitSignature()
-	signer, err := k.findSigner(m.ID.Station, message, signature)
+	signer, err := k.findSigner(m.ID.Station, message, signature, ed25519.Verify)
 	if err != nil {
 		return 0
 	}
 	return signer.Generation
 }
 
-func (k *Keyring) findSigner(author fleet.NodeID, message, signature []byte) (*Certificate, error) {
+func (k *Keyring) findSigner(author fleet.NodeID, message, signature []byte, verify func(key ed25519.PublicKey, message, signature []byte) bool) (*Certificate, error) {
 	certificates := k.getKeys(author).certificates
 	if len(certificates) == 0 {
 		return nil, fmt.Errorf("%w %s", ErrUnknownNode, author)
 	}
 	for _, certificate := range certificates {
-		if ed25519.Verify(certificate.PublicKey, message, signature) {
+		if verify(certificate.PublicKey, message, signature) {
 			return certificate, nil
 		}
 	}

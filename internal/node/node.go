@@ -230,13 +230,13 @@ func (n *Node) SeparateKnownRecords(records []*custody.Record) (known, others []
 	return known, others
 }
 
-// MergeRecords verifies records in order, merges the valid ones and returns them. The error
+// MergeRecords verifies records, merges the valid ones in order and returns them. The error
 // describes the first that is not valid.
 func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record, firstErr error) {
 	keyringChanged := n.Keyring.WatchChanges()
-	for _, record := range records {
-		if err := archive.VerifyRecord(record, n.Keyring); err == nil {
-			valid = append(valid, record)
+	for index, err := range archive.VerifyRecords(records, n.Keyring) {
+		if err == nil {
+			valid = append(valid, records[index])
 		} else if firstErr == nil {
 			firstErr = err
 		}

@@ -19,6 +19,32 @@ func NewCertificateRecord(certificate *identity.Certificate) *custody.Record {
 // VerifyRecord returns an error unless record is signed by an author who may state it. It adds a
 // valid certificate or revocation to keyring, so that it applies to the records that follow.
 func VerifyRecord(record *custody.Record, keyring *identity.Keyring) error {
+	return VerifyRecords([]*custody.Record{record}, keyring)[0]
+}
+
+// VerifyRecords returns the result of [VerifyRecord] for each of records. It checks the facts in order, and then the hints together.
+func VerifyRecords(records []*custody.Record, keyring *identity.Keyring) []error {
+	var (
+		errs        = make([]error, len(records))
+		hints       []identity.SignedHint
+		hintIndexes []int
+	)
+	for index, record := range records {
+		if record.IsFact() {
+			errs[index] = verifyFact(record, keyring)
+		} else {
+			message, signature := record.SplitSignature()
+			hints, hintIndexes = append(hints, identity.SignedHint{Author: record.Author, Message: message, Signature: signature}), append(hintIndexes, index)
+		}
+	}
+	for position, verdict := range keyring.VerifyHints(hints...) {
+		index := hintIndexes[position]
+		errs[index] = checkAuthorization(records[index], verdict.Role, verdict.Err)
+	}
+	return errs
+}
+
+func verifyFact(record *custody.Record, keyring *identity.Keyring) error {
 	if body, ok := record.Body.(*custody.Certificate); ok {
 		certificate, err := keyring.AddCertificate(body.DER)
 		if err == nil && (certificate.ID != body.Node || record.Author != fleet.Authority) {
@@ -27,19 +53,23 @@ func VerifyRecord(record *custody.Record, keyring *identity.Keyring) error {
 		return err
 	}
 	message, signature := record.SplitSignature()
-	verify := keyring.VerifyHint
-	if record.IsFact() {
-		verify = keyring.Verify
-	}
-	role, err := verify(record.Author, message, signature)
-	if err != nil {
-		return fmt.Errorf("verify a record of kind %d: %w", record.Body.Kind(), err)
-	}
-	if !record.Body.IsAuthorized(record.Author, role) {
-		return fmt.Errorf("%s %s may not issue this record of kind %d", role, record.Author, record.Body.Kind())
+	role, err := keyring.Verify(record.Author, message, signature)
+	if err := checkAuthorization(record, role, err); err != nil {
+		return err
 	}
 	if body, ok := record.Body.(*custody.Revocation); ok {
 		return keyring.AddRevocation(body.Statement)
+	}
+	return nil
+}
+
+// checkAuthorization follows the check of the signature of record, which has returned role and signatureErr.
+func checkAuthorization(record *custody.Record, role fleet.Role, signatureErr error) error {
+	if signatureErr != nil {
+		return fmt.Errorf("verify a record of kind %d: %w", record.Body.Kind(), signatureErr)
+	}
+	if !record.Body.IsAuthorized(record.Author, role) {
+		return fmt.Errorf("%s %s may not issue this record of kind %d", role, record.Author, record.Body.Kind())
 	}
 	return nil
 }
