@@ -29,7 +29,7 @@ const (
 	maxImportBatchBytes = 32 << 20
 )
 
-var maxImportBatchCount = max(maxOpenFileCount/4, 1)
+var maxImportBatchCount = min(vfs.GetDescriptorShare(4*importerCount), 1024)
 
 var errLacksChanges = errors.New("its change log does not reach back far enough")
 
@@ -54,6 +54,7 @@ type importRun struct {
 	isOwnName map[name]bool
 	// changed has the directories to sync.
 	changed    *step
+	batchCount atomic.Uint64
 	totalBytes atomic.Int64
 }
 
@@ -306,7 +307,7 @@ func (r *importRun) copyFiles(ctx context.Context, entries []*entry) error {
 	encoded := wire.AppendList(wire.AppendUint64([]byte{requestExportedFiles}, r.exportID), requests, func(b []byte, request fileRequest) []byte {
 		return wire.AppendBytes(wire.AppendSize(wire.AppendBytes(b, request.name), request.offset), request.digest)
 	})
-	firstNumber := rand.Uint64() >> 1
+	firstNumber := rand.Uint64()>>1/shardCycleLength*shardCycleLength + r.batchCount.Add(1)%shardCount*shardRunLength // Each batch has a shard of its own.
 	files, received := make([]vfs.File, len(entries)), make([]receivedFile, len(entries))
 	err := r.useResponse(ctx, r.from, encoded, func(source *response) (err error) {
 		for index := 0; index < len(entries) && err == nil; index++ {
@@ -314,7 +315,7 @@ func (r *importRun) copyFiles(ctx context.Context, entries []*entry) error {
 			if isChecked {
 				observer = digest
 			}
-			received[index] = receivedFile{entry: entries[index], number: firstNumber + uint64(index)}
+			received[index] = receivedFile{entry: entries[index], number: firstNumber + uint64(index)*shardCycleLength}
 			files[index], err = r.receiveFile(source, observer, &received[index], requests[index].offset)
 			received[index].isRecorded = !isChecked || r.digests.contains(digest.Sum(nil))
 		}

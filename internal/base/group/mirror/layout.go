@@ -111,8 +111,9 @@ const placingSuffix = ".group" + vfs.TemporarySuffix
 // The kernel creates or renames one file of a directory at a time. Runs of staged and imported files therefore take turns in
 // subdirectories of the content directory.
 const (
-	shardCount     = 8
-	shardRunLength = 256
+	shardCount       = 8
+	shardRunLength   = 256
+	shardCycleLength = shardCount * shardRunLength
 )
 
 // listContentDirectories returns the content directory, and then its shards.

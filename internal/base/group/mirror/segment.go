@@ -31,8 +31,11 @@ const (
 	maxUnstagedCount = 16 << 10
 )
 
-// maxOpenFileCount files share a sync.
-var maxOpenFileCount = min(vfs.GetDescriptorShare(64), 4096)
+// maxOpenFileCount staged files share a sync, and so do maxOpenBlobsPerStager blobs, of which several segments arrive at once.
+var (
+	maxOpenFileCount      = min(vfs.GetDescriptorShare(16), 4096)
+	maxOpenBlobsPerStager = min(vfs.GetDescriptorShare(128), 256)
+)
 
 func describeSegment(id serial, encoded []byte, operations []*operation) command {
 	return command{commandSegment, id, int64(len(encoded)), countBlobBytes(operations), wire.AppendUint64(nil, xxhash.Sum64(encoded))}
@@ -174,7 +177,7 @@ func (m *Mirror) fetchSegmentBlobs(ctx context.Context, operations []*operation,
 			blobs = append(blobs, o)
 		}
 	}
-	for run := range slices.Chunk(blobs, min(max(len(blobs)/stagerCount, 1), max(maxOpenFileCount/stagerCount, 1))) {
+	for run := range slices.Chunk(blobs, min(max(len(blobs)/stagerCount, 1), maxOpenBlobsPerStager)) {
 		tasks = append(tasks, func() error { return m.fetchBlobs(ctx, run, rank) })
 	}
 	return runStagers(tasks)
