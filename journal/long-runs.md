@@ -109,3 +109,27 @@ A relay read each manifest at the offer and came back for the pieces, and neighb
 **Hashing on several cores** at the relay changed one contact by less than the noise of 7.5 to 10.5 Gbit/s. An execution trace of 2 GB in 1.9 s shows the obstacle. The sender's one goroutine is in `write` for 1.12 s, which on loopback
 includes the receiver's TCP, and waits 0.23 s for the socket. 12 Gbit/s allows 1.33 s. The station's one reader takes 1.0 s, and on tmpfs the relay's one writer 1.3. So three serial stages are each within 25% of the target, and their
 jitter adds up. One `writev` for a block and its frame, and a second write in flight at the relay, are untried.
+
+## The limits of one contact
+
+**The VM's disk cannot carry 12 Gbit/s.** Direct I/O of 4 MiB reads 25 Gbit/s and writes 22, but does both together at 11.2 to 11.9, with one to four requests in flight each. The station and the relay of the benchmark share that disk, so it also runs on tmpfs.
+
+| CPU s for a GB, from one profile on that disk | station | relay |
+| --- | --- | --- |
+| system calls: the socket, and direct I/O | 0.48 | 0.33 |
+| AES-GCM | 0.39 | |
+| BLAKE3 | 0.36 | 0.31 |
+| CRC-32C: spool pages and nonces; sections | 0.27 | 0.09 |
+| copies | | 0.22, of which one of two is now gone |
+
+The relay's reading goroutine copied each block for the store's goroutine, and woke the event loop for each. Without both, an idle VM has 10.2 to 11.2 Gbit/s on tmpfs and 8.4 on its disk, where bare TCP has 11 to 17. A busy VM was too noisy
+to measure the change by itself. The other passes belong to the formats. On tmpfs the relay's one writer takes 0.49 s for a GB and the sender's `write` 0.37, of the 0.67 that 12 Gbit/s allows, and each piece still drains the relay's pipeline for its signature.
+
+| parity from hard disks, side by side on a VM with a load of 150 | MB/s | relay's seeks, flushes per GB |
+| --- | --- | --- |
+| before | 58.9 | 173, 75 |
+| an offer window that grows to 192 MiB (not committed) | 56.8 | 173, 74 |
+| and commits up to 5 s apart instead of 2 (kept, with 4 s) | 59.5 | 92, 45 |
+| and ten requests that read ahead instead of four (not committed) | 59.8 | 100, 46 |
+
+I had blamed the window, but the station's disk is the limit, at 77% busy. It idles for 50 to 100 ms after each large pass, whose memory the next needs, and for the last 1.5 s of 13.5, while the last file crosses and the relay commits.

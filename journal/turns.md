@@ -68,3 +68,11 @@ stalled rate. I changed both, and have no result for it: on an idle VM the bench
 
 **240 relays on an unlimited link** were delivered in two or three batches, because the deliverer's pause lasted a third of the run. The pause now ends after 256 MiB. One run on eight cores gave 84%, against 92 and 100% on four and 16 cores
 before, which is not a controlled comparison. The first tenth is delivered only after 2.5 of 4.6 s, and the base peaks at 840 MiB.
+
+## The crowd on an idle VM
+
+240 relays now unload in 1.5 s instead of 4.9, and the typical one still waits for 84% of that. The handshakes take the first 0.3 s, so a perfect order would give 60%. Half of the bytes have arrived after 0.8 s, and the base then
+uses 6.7 of its 8 cores. A trace with 80 relays and two cores of a busy VM shows the rest. Receiving outruns the read-back, so 100 of 240 files still wait for their hash at the last byte. The deliverer also takes a batch that lacked a core for one
+that waited for a disk, and pauses for up to 0.6 s.
+
+Hashing the files in their order, two for each core, changed nothing (0.87 against 0.90, one run each), and was not committed. Holding offers back until the hashes have caught up is untried: it would trade the time until a relay is unloaded for that until its acks.

@@ -35,3 +35,14 @@ run_row idle-rsync "$disk" 0-3 peers --tools rsync
 run_row idle-fast-link-disk "$disk" 0-7 fast-link --cores 4
 run_row idle-fast-link-memory $memory 0-7 fast-link --cores 4
 run_row idle-unloading $memory 0-31 unloading --cores 8
+
+jpeg_directory=$memory/courier-table-$$
+trap 'rm -rf "$jpeg_directory"' EXIT
+"$(dirname "$0")/measure.py" mix "$binary" "$data_directory" --seed "$seed" --input-directory "$jpeg_directory" --total-mb 750 --kinds jpeg >/dev/null
+first_copy=(first-copy --input-directory "$jpeg_directory" --no-recoding --cores 4)
+run_row jpeg $memory 0-9 phases --input-directory "$jpeg_directory" --cores 8 --base-rate-mbit 0 &
+run_row convoy-4-mesh $memory 10-15 "${first_copy[@]}" --relay-count 4 --mesh &
+run_row convoy-60 $memory 16-31 "${first_copy[@]}" --relay-count 60 &
+wait
+run_row convoy-60-mesh $memory 0-31 "${first_copy[@]}" --relay-count 60 --mesh
+run_row convoy-unloading-1000 $memory 0-31 unloading --cores 8 --rate-mbit 1000
