@@ -89,11 +89,14 @@ func (s *share) playLink(ctx context.Context, plan *linkPlan) error {
 	s.addLag(part.Lag{LinkSeconds: s.measureDelay(plan.EndSeconds)})
 	dials.Wait()
 
-	dialer.readContactCounters(ctx, &contact)
+	connectionBytes := dialer.readContactCounters(ctx, &contact)
 	s.waitUntil(ctx, plan.closeSeconds)
 	err = opened.Close()
 	state := opened.GetState()
 	contact.LinkBytes = state.SentBytes[0] + state.SentBytes[1]
+	if contact.RedialCount > 0 && connectionBytes > 0 { // The daemon has forgotten the earlier connections, so they get the last one's share.
+		contact.PayloadBytes = int64(float64(contact.PayloadBytes) / float64(connectionBytes) * float64(contact.LinkBytes))
+	}
 	contact.PayloadBytes = min(contact.PayloadBytes, contact.LinkBytes)
 	contact.AirtimeSeconds = float32(float64(contact.LinkBytes) / plan.BytesPerSecond())
 	s.addEvent(audit.Event{TimeSeconds: cutSeconds, Node: dialer.Name, Contact: &contact})
@@ -116,9 +119,9 @@ func (n *node) keepConnected(ctx context.Context, opened link.Link) (dialCount i
 }
 
 // readContactCounters sets the payload of the last connection to contact.Peer, which includes what is still in the
-// sender's socket, and whether it has work left. A contact that the daemon does not list has work left. It is safe for
-// concurrent use.
-func (n *node) readContactCounters(ctx context.Context, contact *audit.Contact) {
+// sender's socket, and whether it has work left. A contact that the daemon does not list has work left. It returns all bytes of
+// that connection, and is safe for concurrent use.
+func (n *node) readContactCounters(ctx context.Context, contact *audit.Contact) (connectionBytes int64) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), contactQueryTimeout)
 	defer cancel()
 	contact.IsUnfinished = true
@@ -126,6 +129,8 @@ func (n *node) readContactCounters(ctx context.Context, contact *audit.Contact) 
 	for _, open := range listed {
 		if open.Peer == contact.Peer {
 			contact.PayloadBytes, contact.IsUnfinished = open.SentPayloadBytes+open.ReceivedPayloadBytes, !open.Done
+			connectionBytes = open.SentBytes + open.ReceivedBytes
 		}
 	}
+	return connectionBytes
 }
