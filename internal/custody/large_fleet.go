@@ -119,12 +119,16 @@ func (l *Ledger) PruneHints(now fleet.Time) {
 	for _, visit := range l.self.profile.Visits {
 		isMet[visit.Peer] = true
 	}
+	// A deadlock involves the claims and the routes of every station that shares a relay, however slow its reports are.
+	isContested := slices.ContainsFunc(l.listOwnStations(), func(station fleet.NodeID) bool {
+		return slices.ContainsFunc(l.index.byStation[station], func(a *author) bool { return a.hasRole(fleet.RoleRelay) && l.MayBeContested(a.profile.Usage) })
+	})
 	for _, a := range slices.Clone(l.authors) {
 		l.dropFeeds(a, func(f *feed) bool {
 			return f.station != 0 && (!isNeeded[f.station] || !f.hasEntries() && f.station != a.id)
 		})
 		isRecent := a.profile != nil && max(now-a.profile.Time, a.profile.Time-now) < retentionSeconds
-		isKept := isRecent || a == l.self || isMet[a.id] || isNeeded[a.id] || l.getAuthorRole(a) == fleet.RoleBase ||
+		isKept := isContested || isRecent || a == l.self || isMet[a.id] || isNeeded[a.id] || l.getAuthorRole(a) == fleet.RoleBase ||
 			slices.ContainsFunc(a.feeds, func(f *feed) bool { return f.station != 0 }) ||
 			slices.ContainsFunc(a.listServedStations(), func(station fleet.NodeID) bool { return isServed[station] })
 		if !isKept {

@@ -149,7 +149,9 @@ func TestThirdRelaysProfileTravelsOnlyIfItIsMuchNewer(t *testing.T) {
 func TestLedgerOfALargeFleetForgetsWhatNoLongerConcernsIt(t *testing.T) {
 	f := buildLargeFleet(t, maxMediumFleetCount+1)
 	vehicle, met, kept := f.relays[0], f.relays[2].self.id, f.stations[3].self.id
-	vehicle.Publish(&Profile{Role: fleet.RoleRelay, Stations: []fleet.NodeID{firstTestStationID}, Visits: []Visit{{Peer: met}}})
+	ample := piece.Usage{QuotaBytes: 1 << 40}
+	f.gateway.Publish(&Profile{Role: fleet.RoleRelay, VehicleKind: fleet.KindGateway, Time: minProfileGapSeconds, Usage: ample, Stations: f.gateway.listOwnStations()})
+	vehicle.Publish(&Profile{Role: fleet.RoleRelay, Usage: ample, Stations: []fleet.NodeID{firstTestStationID}, Visits: []Visit{{Peer: met}}})
 	for _, station := range f.stations[1:6] {
 		holdChunks(vehicle, station.self.id, 1, onePiece)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"courier/internal/fleet"
+	"courier/internal/format/piece"
 )
 
 // This file decides which records a peer of protocol version 3 has a use for. See docs/formats/gossip.md.
@@ -117,7 +118,7 @@ func (x *exchange) planSection(station fleet.NodeID, kind sectionKind) {
 // its disk, and the stations end a deadlock together. A relay of many stations would make the whole fleet neighbors.
 func (x *exchange) planNeighbors(a *author) {
 	if x.omitsThirdRelays || !a.hasRole(fleet.RoleRelay) || len(a.profile.Stations) > MaxSmallFleetCount ||
-		!x.ledger.mayBeContested(a.profile) || x.neighborSources[a] == a.profile {
+		!x.ledger.MayBeContested(a.profile.Usage) || x.neighborSources[a] == a.profile {
 		return
 	}
 	if slices.ContainsFunc(a.profile.Stations, func(station fleet.NodeID) bool { return x.takenStations[station] }) {
@@ -128,10 +129,11 @@ func (x *exchange) planNeighbors(a *author) {
 	}
 }
 
-// mayBeContested reports whether the stations of a relay need each other's reports. Among many stations they would be most of
-// the gossip, so there they do only if the relay is half full, or a file has been split or has claimed an eighth of it.
-func (l *Ledger) mayBeContested(relay *Profile) bool {
-	return !l.IsLargeFleet() || relay.Usage.UsedBytes >= relay.Usage.QuotaBytes/2 || l.index.maxClaimBytes > relay.Usage.QuotaBytes/8
+// MayBeContested reports whether stations may compete for the disk of a relay, so that it must serve all that it carries, and they need
+// each other's reports. In a large fleet that would be most of the gossip, so there it holds only if the relay is half full, or a
+// file has been split or has claimed an eighth of it.
+func (l *Ledger) MayBeContested(relay piece.Usage) bool {
+	return !l.IsLargeFleet() || relay.UsedBytes >= relay.QuotaBytes/2 || l.index.maxClaimBytes > relay.QuotaBytes/8
 }
 
 // listServedStations returns the stations that peer serves, or is about to: a relay serves each station that it

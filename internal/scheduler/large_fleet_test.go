@@ -11,14 +11,14 @@ import (
 	"courier/internal/scheduler"
 )
 
-// enlargeFleet tells n of a relay that serves 100 other stations.
+// enlargeFleet tells n of a node that serves 100 other stations, and that is on no route.
 func enlargeFleet(n *testNode) {
-	relay, profile := custody.NewLedger(5000, 1, nil), &custody.Profile{Role: fleet.RoleRelay}
+	other, profile := custody.NewLedger(5000, 1, nil), &custody.Profile{Role: fleet.RoleStation}
 	for station := range fleet.NodeID(100) {
 		profile.Stations = append(profile.Stations, 1000+station)
 	}
-	relay.Publish(profile)
-	for record := range relay.Records() {
+	other.Publish(profile)
+	for record := range other.Records() {
 		n.Ledger().Merge(record)
 	}
 }
@@ -27,16 +27,43 @@ func (n *testNode) servesStation(station *testNode) bool {
 	return slices.Contains(n.Ledger().GetProfile(n.getID()).Stations, station.getID())
 }
 
-func TestRelayServesAStationThatItOnlyCarriesUnlessTheFleetIsLarge(t *testing.T) {
-	for _, isLarge := range []bool{false, true} {
+func TestRelayServesAStationThatItOnlyCarriesUnlessTheFleetIsLargeAndItsDiskAmple(t *testing.T) {
+	for name, test := range map[string]struct {
+		isLarge    bool
+		quotaBytes int64
+		isExpected bool
+	}{
+		"small fleet": {false, 100 * megabyte, true},
+		"large fleet": {true, 100 * megabyte, false},
+		"half full":   {true, 2 * megabyte, true},
+	} {
 		f := newTestFleet(t, "utility")
 		relay := f.addRelay()
-		if isLarge {
+		if relay.quotaBytes = test.quotaBytes; test.isLarge {
 			enlargeFleet(relay)
 		}
 		relay.AddPieces(f.acceptFile(1, manifest.PriorityNormal), piece.NewIndexSet(0))
-		if relay.Publish(f.now); relay.servesStation(f.station) == isLarge {
-			t.Errorf("large fleet %t: the relay serves the station: %t, expected %t", isLarge, isLarge, !isLarge)
+		relay.reportUsage()
+		if relay.Publish(f.now); relay.servesStation(f.station) != test.isExpected {
+			t.Errorf("%s: the relay serves the station: %t, expected %t", name, !test.isExpected, test.isExpected)
+		}
+	}
+}
+
+func TestNoPartOfALargeFleetStopsProgressing(t *testing.T) {
+	const stationCount, stageCount = 2, 2
+	for seed := *firstSeed; seed < *firstSeed+*fleetCount; seed++ {
+		policyName := progressPolicyNames[seed%uint64(len(progressPolicyNames))]
+		r := newRandomFleet(newTestFleet(t, policyName), seed, stationCount, stageCount)
+		enlargeFleet(r.base)
+		for range 2 * (stageCount + 1) {
+			r.runRound()
+		}
+		if !r.station.Ledger().IsLargeFleet() {
+			t.Fatalf("seed %d: the station has not heard of the large fleet", seed)
+		}
+		if r.runFaults(); len(r.listStuckFiles()) > 0 {
+			t.Errorf("seed %d, policy %s: files are stuck%s", seed, policyName, r.describeState())
 		}
 	}
 }

@@ -86,6 +86,7 @@ func (s *Scheduler) publishProfile(now fleet.Time) {
 		}
 		s.hasNewPeerProfile = false
 	}
+	s.addContestingStations()
 	if !s.isProfileDirty && !s.isProfileOutdated(now) || s.isProfileDeferred(now) {
 		return
 	}
@@ -193,16 +194,29 @@ func (s *Scheduler) addStation(station fleet.NodeID) {
 	}
 }
 
-// addCarriedStation makes a relay serve a station of which it has pieces, unless the fleet is large. Its holdings
-// then subscribe it to fewer hints.
+// addCarriedStation makes a relay of a small fleet serve a station of which it has pieces. In a large fleet its holdings
+// subscribe it to fewer hints.
 func (s *Scheduler) addCarriedStation(station fleet.NodeID) {
 	if !s.ledger.IsLargeFleet() {
 		s.addStation(station)
 	}
 }
 
-// isFormerStation reports whether station is not in the history, and addCarriedStation would not add it.
+// addContestingStations does the same in a large fleet once the disk may be contested. Splits and the recovery from
+// deadlocks need all hints of each relay that holds a part.
+func (s *Scheduler) addContestingStations() {
+	if s.config.Role != fleet.RoleRelay || !s.ledger.IsLargeFleet() || !s.ledger.MayBeContested(s.usage) {
+		return
+	}
+	for index, chunk := range s.inventory.chunks {
+		if index == 0 || chunk.id.Station != s.inventory.chunks[index-1].id.Station {
+			s.addStation(chunk.id.Station)
+		}
+	}
+}
+
+// isFormerStation reports whether station is not in the history, and no piece of it needs the relay to serve it.
 func (s *Scheduler) isFormerStation(station fleet.NodeID) bool {
-	return s.findVisit(station) == nil && (s.ledger.IsLargeFleet() ||
+	return s.findVisit(station) == nil && (!s.ledger.MayBeContested(s.usage) ||
 		!slices.ContainsFunc(s.inventory.chunks, func(chunk *fileChunk) bool { return chunk.id.Station == station }))
 }
