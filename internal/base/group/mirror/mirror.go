@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -26,8 +27,9 @@ const (
 	checkpointInterval = 250 * time.Millisecond
 	retryInterval      = 200 * time.Millisecond
 	maxRetryInterval   = 2 * time.Second
-	// lookAheadCount segments are fetched while an earlier command is applied.
-	lookAheadCount = 4
+	// The content of lookAheadCount of the next lookAheadDistance commands is fetched while an earlier one is applied.
+	lookAheadCount    = 16
+	lookAheadDistance = 256
 	// FirstIndex is the index of the command that stands for what the first member had when its group was founded.
 	FirstIndex = 1
 )
@@ -95,6 +97,9 @@ type Mirror struct {
 	// unstagedFiles counts up to maxUnstagedCount.
 	unstagedFiles *semaphore.Weighted
 	stagingSlots  concurrency.Semaphore
+	// lookAheadIndex is the last command whose fetch has started. Only the goroutine that applies commands accesses it.
+	lookAheadIndex    uint64
+	runningLookAheads atomic.Int64
 	// placeMutex is held while something may be set aside, so that it is not a directory which another goroutine has just made.
 	placeMutex sync.RWMutex
 
@@ -290,9 +295,11 @@ func (m *Mirror) advance(ctx context.Context) (hasWorked bool, err error) {
 	pending, need, requiredIndex, applied := m.queue[m.appliedCount:], m.durable.need, m.requiredIndex, m.applied
 	m.mutex.Unlock()
 	if need == needsNoCopy && len(pending) > 0 {
-		err := m.applyCommand(ctx, pending)
+		m.lookAhead(ctx, pending)
+		err := m.applyCommand(ctx, pending[0])
 		switch {
 		case errors.Is(err, errReleased):
+			m.options.Logger.Info("a command cannot be applied from the log", "command", pending[0].Index, "reason", err)
 			return true, m.importState(ctx, needsChanges, requiredIndex)
 		case errors.Is(err, errLostFile):
 			m.options.Logger.Warn("this member's files are compared with another member's", "reason", err)
@@ -307,10 +314,9 @@ func (m *Mirror) advance(ctx context.Context) (hasWorked bool, err error) {
 	return false, nil
 }
 
-// applyCommand applies the first of pending.
-func (m *Mirror) applyCommand(ctx context.Context, pending []group.Command) error {
-	index := pending[0].Index
-	c, err := decodeCommand(pending[0].Data)
+func (m *Mirror) applyCommand(ctx context.Context, committed group.Command) error {
+	index := committed.Index
+	c, err := decodeCommand(committed.Data)
 	if err != nil {
 		return err
 	}
@@ -320,7 +326,6 @@ func (m *Mirror) applyCommand(ctx context.Context, pending []group.Command) erro
 	if operations == nil && c.kind == commandInline {
 		operations, err = m.layout.decodeOperations(c.body)
 	} else if c.kind == commandSegment {
-		m.lookAhead(ctx, pending[1:])
 		if err = m.prepareSegment(ctx, c, index); err == nil && operations == nil {
 			operations, err = m.readOperations(c)
 		}
@@ -368,13 +373,25 @@ func (m *Mirror) markApplied(c command, index uint64, deliveryCount int64) {
 	}
 }
 
-func (m *Mirror) lookAhead(ctx context.Context, later []group.Command) {
-	const maxExaminedCount = 64
-	startedCount := 0
-	for _, next := range later[:min(len(later), maxExaminedCount)] {
-		if c, err := decodeCommand(next.Data); err == nil && c.kind == commandSegment && startedCount < lookAheadCount {
-			startedCount++
-			m.tasks.Go(func() { _ = m.prepareSegment(ctx, c, next.Index) }) // The command's turn repeats a failed fetch.
+// lookAhead starts to fetch the content of pending. A delivery's turn repeats a failed fetch.
+func (m *Mirror) lookAhead(ctx context.Context, pending []group.Command) {
+	for _, next := range pending[:min(len(pending), lookAheadDistance)] {
+		if next.Index <= m.lookAheadIndex {
+			continue
+		} else if m.runningLookAheads.Load() >= lookAheadCount {
+			return
+		}
+		m.lookAheadIndex = next.Index
+		if c, err := decodeCommand(next.Data); err == nil && c.hasContent() {
+			m.runningLookAheads.Add(1)
+			m.tasks.Go(func() {
+				defer m.runningLookAheads.Add(-1)
+				if c.kind == commandBarrier {
+					_ = m.fetchAhead(ctx, blob{c.id, c.blobBytes, c.body}, rankFollowersFirst)
+				} else {
+					_ = m.prepareSegment(ctx, c, next.Index)
+				}
+			})
 		}
 	}
 }

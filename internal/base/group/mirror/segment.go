@@ -34,7 +34,7 @@ const (
 // maxOpenFileCount staged files share a sync, and so do maxOpenBlobsPerStager blobs, of which several segments arrive at once.
 var (
 	maxOpenFileCount      = min(vfs.GetDescriptorShare(16), 4096)
-	maxOpenBlobsPerStager = min(vfs.GetDescriptorShare(128), 256)
+	maxOpenBlobsPerStager = min(vfs.GetDescriptorShare(256), 256)
 )
 
 func describeSegment(id serial, encoded []byte, operations []*operation) command {
@@ -109,7 +109,7 @@ func (m *Mirror) fetchSegment(ctx context.Context, c command) error {
 func (m *Mirror) prepareSegment(ctx context.Context, c command, index uint64) error {
 	err := m.receiveSegment(ctx, c, rankFollowersFirst)
 	if missing, isMissing := errors.AsType[missingContent](err); isMissing && missing.completeIndex >= index {
-		return errReleased
+		return fmt.Errorf("%w: %s", errReleased, missing.cause.Error())
 	} else if err != nil {
 		return err
 	}
