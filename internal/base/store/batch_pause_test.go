@@ -37,7 +37,7 @@ func TestOnlyADiskThatWasNeverQuickGetsAPause(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var syncTime atomic.Int64
 			x := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, _ string) error {
-				if op == vfs.OpSyncDirectory {
+				if op == vfs.OpSyncDirectory || op == vfs.OpSync {
 					time.Sleep(time.Duration(syncTime.Load()))
 				}
 				return nil

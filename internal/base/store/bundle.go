@@ -21,6 +21,9 @@ import (
 // maxOpenTableBytes bounds the members that are in memory, of which this much of a table has about 40,000.
 const maxOpenTableBytes = 2 << 20
 
+// minAmpleInodes exceeds what other bundles can take while one waits for Store.mutex.
+const minAmpleInodes = 1 << 17
+
 var errMembersWait = errors.New("members of the bundle are held")
 
 // bundleProgress is the state of a staged file that is a bundle or a member.
@@ -111,6 +114,7 @@ func (u *unpacking) settleMembers() error {
 func (u *unpacking) deliverMembers(members []placedMember) (mismatched []placedMember, stopErr error) {
 	s := u.store
 	u.settlement = s.deliveries.ReadSettlement()
+	_, availableInodes := s.getAvailableSpace() // A system call under mutex would keep all other bundles waiting.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	files := make([]*stagedFile, len(members))
@@ -119,7 +123,10 @@ func (u *unpacking) deliverMembers(members []placedMember) (mismatched []placedM
 		if !u.waitForOtherCopies(members[start:]) {
 			return nil, s.lifetime.Err()
 		}
-		count, err := u.stageMembers(members[start:], files[start:])
+		if start > 0 || availableInodes < minAmpleInodes {
+			_, availableInodes = s.getAvailableSpace()
+		}
+		count, err := u.stageMembers(members[start:], files[start:], availableInodes)
 		for _, file := range files[start:][:count] {
 			for file != nil && s.isDeliveryRunning(file) {
 				if !s.waitForChange(file) {
@@ -154,9 +161,8 @@ func (u *unpacking) deliverMembers(members []placedMember) (mismatched []placedM
 
 // stageMembers starts the deliveries of the first count members that need one, and puts them into files. Each takes an
 // inode, and together they leave half of the available ones to their directories. It requires mutex, and releases it meanwhile.
-func (u *unpacking) stageMembers(members []placedMember, files []*stagedFile) (count int, err error) {
+func (u *unpacking) stageMembers(members []placedMember, files []*stagedFile, availableInodes uint64) (count int, err error) {
 	s := u.store
-	_, availableInodes := s.getAvailableSpace()
 	maxCount := int(min(availableInodes, math.MaxInt32))
 	if maxCount > 0 { // The other assemblies may already have theirs.
 		maxCount = max((maxCount-len(s.filesByState[stateAssembling]))/2, 1)

@@ -26,7 +26,9 @@ const (
 	maxBatchPause    = 4 * time.Second
 	// The shortest batch shows what the fsyncs cost. Any longer one on a quick disk was busy, and a pause would only delay acks.
 	shortestBatchFactor = 20
-	// maxQuickPause belongs to a disk whose shortest batch has taken 50 ms.
+	// A base that starts under load has only long batches, so the shortest fsync of the intents counts too.
+	shortestSyncFactor = 250
+	// maxQuickPause belongs to a batch of 50 ms or an fsync of 4 ms, which no hard disk reaches.
 	maxQuickPause  = time.Second
 	maxPausedFiles = 8192
 	// A disk that verifies maxPausedBytes within a pause loses little to a batch, and its relays would all wait for the last.
@@ -48,6 +50,12 @@ func (s *Store) runDeliverer() {
 		start := time.Now()
 		if s.deliverVerified(maxPause <= maxQuickPause) {
 			maxPause = min(maxPause, shortestBatchFactor*time.Since(start))
+		}
+		if syncTime := s.intentSyncTime; syncTime > 0 {
+			maxPause = min(maxPause, shortestSyncFactor*syncTime)
+		}
+		if maxPause <= maxQuickPause {
+			s.disk.MarkQuick()
 		}
 		s.waitForNextBatch(min(s.computeBatchPause(time.Since(start)), maxPause))
 	}
@@ -197,7 +205,10 @@ func (s deliverer) LogIntents(batch []*delivery.Delivery) {
 			d.Err = s.appendIntent(d)
 		}
 		s.mutex.Unlock()
-		err = s.journal.Sync()
+		start := time.Now()
+		if err = s.journal.Sync(); err == nil && slices.ContainsFunc(batch, func(d *delivery.Delivery) bool { return d.Err == nil }) {
+			s.intentSyncTime = time.Since(start)
+		}
 	}
 	for _, d := range batch {
 		d.Err = cmp.Or(d.Err, err)

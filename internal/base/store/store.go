@@ -126,6 +126,7 @@ type Store struct {
 	groupCount                       atomic.Int32 // of the running groups
 	disk                             *staging.Disk
 	deliveryRequests                 concurrency.Signal // wakes the deliverer
+	intentSyncTime                   time.Duration      // of the deliverer's last fsync of the journal
 
 	bundleAcks  ackCombiner
 	maintenance maintenanceState

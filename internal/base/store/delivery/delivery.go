@@ -22,8 +22,8 @@ const (
 	maxNameConflicts    = 3
 
 	filesPerRenamer = 64
-	// The kernel renames one file at a time, and threads spin on that lock. The others check their sources meanwhile.
-	maxRenamerCount = 3
+	// The kernel renames one file at a time, and threads spin on that lock. A second one checks its sources meanwhile.
+	maxRenamerCount = 2
 )
 
 // A Delivery is one verified file and the plan for it.

@@ -22,6 +22,8 @@ const (
 
 	// maxTinyBytes cost less to write twice than to fsync. A barrier also writes the staged payload of a bundle.
 	maxTinyBytes = 16 << 10
+	// maxQuickTinyBytes applies to a disk on which that payload costs no seeks.
+	maxQuickTinyBytes = 32 << 10
 	// MinBarrierCount tiny files are worth a barrier.
 	MinBarrierCount = 64
 	// After barrierTimeout the files of a barrier get fsyncs. So do all others, for barrierBackoffFactor times its duration after its end.
@@ -49,7 +51,7 @@ type syncQueues struct {
 	// tinyQueue belongs to runBarriers while that runs, and otherwise to runBatches.
 	tinyQueue, queue                    []*SyncRequest
 	isRunningBatches, isRunningBarriers bool
-	isBarrierSuspended                  bool
+	isBarrierSuspended, isQuick         bool
 }
 
 // SyncSmall is SyncLarge for files that are shorter than a run, and returns the error of each. Concurrent calls form a
@@ -61,7 +63,7 @@ func (d *Disk) SyncSmall(requests ...SyncRequest) []error {
 	d.mutex.Lock()
 	for index := range requests {
 		r := &requests[index]
-		if r.result, r.done = &errs[index], &done; r.SizeBytes <= maxTinyBytes {
+		if r.result, r.done = &errs[index], &done; r.SizeBytes <= maxTinyBytes || d.isQuick && r.SizeBytes <= maxQuickTinyBytes {
 			d.tinyQueue = append(d.tinyQueue, r)
 		} else {
 			d.queue = append(d.queue, r)
@@ -71,6 +73,13 @@ func (d *Disk) SyncSmall(requests ...SyncRequest) []error {
 	d.mutex.Unlock()
 	done.Wait()
 	return errs
+}
+
+// MarkQuick reports that the fsyncs of the disk are too quick for a hard disk.
+func (d *Disk) MarkQuick() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isQuick = true
 }
 
 // startRunners requires mutex.

@@ -103,6 +103,10 @@ func TestOnlyManyTinyFilesShareABarrier(t *testing.T) {
 		x.syncFiles(MinBarrierCount-1, 1)
 		x.syncFiles(MinBarrierCount, maxTinyBytes+1)
 		x.expectCounts(1, 2*MinBarrierCount-1)
+		x.disk.MarkQuick()
+		x.syncFiles(MinBarrierCount, maxQuickTinyBytes)
+		x.syncFiles(MinBarrierCount, maxQuickTinyBytes+1)
+		x.expectCounts(2, 3*MinBarrierCount-1)
 	})
 }
 
