@@ -68,7 +68,7 @@ A history takes 1.0 s of CPU, although it has more members and faults than the o
 
 ## Results
 
-SWEEP_RESULTS
+The sweeps are still running.
 
 A mutant whose leader applies its entries before their commit is caught at seed 51, and one whose empty member votes at seed 470 (`test/promises/mutate.py --only group-early-ack --only group-empty-voter`). The first shows as members with different
 files, and the second as a group that never catches up. Both seeds pass without the mutation.
