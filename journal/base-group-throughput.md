@@ -21,6 +21,7 @@ one more read and write of each small file's bytes, and four fsyncs in a row for
 | The second follower takes segments from 1 MiB on from the first, as it did large files. If that takes too long once, it fetches all segments itself for 30 s. | The leader sent files below 8 MiB twice. | At 1 Gbit/s: 47% to 85% for 100 kB, and 51% to 93% for 1.5 MB. The slowest 1% of acks beside a slow follower: 0.78 s against 0.70. |
 | The pipeline of a long batch also in a group. | A group waits longest for each step. | not measurable on a busy machine |
 | A lagging follower fetches 16 commands ahead, and a large file from its own commit on. | On separate machines one fell behind what the others keep, and copied instead. | not measured |
+| The leader copies no more large files at once than a follower fetches. | The others waited for the next request, 500 ms later. | 459 and 522 MB/s became 657 and 488, which is within the noise. |
 
 The old benchmark hid a part of the gap and made another: on one file system three members share the journal and the lock of renames. `DISK_GB` gives each its own, but they still share the device. With files of 100 kB that alone gives a third.
 
@@ -49,5 +50,6 @@ The second alone changed nothing visible (median 4.5 s, at most 4.8). With both 
 - **On separate machines** a burst of a million small files beside files of 30 MB reached about 4,500 files a second against 7,000 (27e32709, one run, with a failover in it). The deliverer spent 21 s of 80 packing and 30 s waiting for commits, of which the renames took 24.
 - **A batch below 4,096 files has no pipeline,** so its two round trips add to the cycle. Planning the next batch during them would need the history's rows before their commit.
 - **Files of 32 KiB to 8 MiB are created on a follower before the commit,** 46 s of a follower's 120 in a fleet with mixed sizes. Copying them ahead from the assembly, or packing up to 256 KiB, are untried.
+- **A large file holds a worker of its assembly pool** while it is copied ahead, and a machine of 8 cores has 8.
 - **A group of one** pays the leader's whole share, although nobody reads its segments. It could leave the bytes out, if a later member always started from a copy.
 - The others keep a tenth of their disks for a member that lags, even if it is reachable and the files are hard links that cost nothing. At 370 MB/s that is seconds on a small disk.

@@ -13,7 +13,7 @@ import (
 const (
 	// A member fetches only so many large files and segments ahead of their commits. A segment takes many descriptors, and a
 	// slow member would otherwise have all that the others have committed meanwhile.
-	maxFileFetchCount    = 16
+	maxFileFetchCount    = mirror.MaxCopyAheadCount
 	maxSegmentFetchCount = 8
 	// A member that is copying the directories fetches content ahead only if the leader has asked this often, and so needs it.
 	urgentRequestCount = 3

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"courier/internal/base/group"
+	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
 )
 
@@ -49,6 +50,7 @@ type FS struct {
 	lifetime    context.Context
 	endTerm     context.CancelCauseFunc
 	committer   *committer
+	copySlots   concurrency.Semaphore
 	commits     sync.WaitGroup
 	// unawaitedCount counts the submissions of submitLater that are not committed yet.
 	unawaitedCount, unawaitedRemovalCount atomic.Int64
@@ -66,8 +68,8 @@ var _ vfs.Replicated = (*FS)(nil)
 func (m *Mirror) Lead(ctx context.Context, term uint64, consensus Group) *FS {
 	f := &FS{
 		FS: m.fs, disk: m.fs, mirror: m, layout: m.layout, group: consensus, term: term,
-		committer: newCommitter(),
-		handles:   map[string]map[*file]bool{}, descriptions: map[string]vfs.RenameDescription{}, copiedAhead: map[string]blob{},
+		committer: newCommitter(), copySlots: concurrency.NewSemaphore(MaxCopyAheadCount),
+		handles: map[string]map[*file]bool{}, descriptions: map[string]vfs.RenameDescription{}, copiedAhead: map[string]blob{},
 	}
 	f.lifetime, f.endTerm = context.WithCancelCause(ctx)
 	return f

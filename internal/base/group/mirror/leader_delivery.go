@@ -23,6 +23,9 @@ const (
 	maxChunkCount = 2 * maxCommandCount
 )
 
+// MaxCopyAheadCount large files are copied at once. A member that had to refuse one would start it only at the next request.
+const MaxCopyAheadCount = 16
+
 // A renameBatch implements [vfs.RenameBatch].
 type renameBatch struct {
 	tree
@@ -209,6 +212,8 @@ func (f *FS) CopyAhead(path string, digest [sha256.Size]byte) error {
 	if err != nil {
 		return err
 	}
+	f.copySlots.Acquire()
+	defer f.copySlots.Release()
 	f.forgetSource(path)
 	b, err := f.createBlob(path, info.Size(), digest[:])
 	if err != nil {
