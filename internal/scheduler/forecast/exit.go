@@ -79,7 +79,7 @@ func (m *Model) GetCongestion() float32 {
 	return congestion.Get(0)
 }
 
-// getSlot returns// getSlot returns the period that ends at horizon k. The first begins at the newest acks.
+// getSlot returns the period that ends at horizon k. The first begins at the newest acks.
 func (m *Model) getSlot(k int) (startHours, endHours float32) {
 	if k == 0 {
 		return m.ackHours, 0
