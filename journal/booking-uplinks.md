@@ -1,5 +1,7 @@
 # Book the uplinks, the oldest files first
 
+[A later study](gateways-limit.md) has the present figures, and what a causal policy can reach.
+
 ## Problem
 After [the first design](gateways.md), `gateways-one` took 2.08 times the bound at `byte_p99` and 8.8 times at the median. The aims were 1.3 and 2.
 Ratios are geometric means over `protocol-bound`, with files merged to 1 GB. Seeds 1 to 10 are for tuning.
