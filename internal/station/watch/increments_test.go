@@ -55,3 +55,27 @@ func TestOpenLogHasIncrementsAfterARewrite(t *testing.T) {
 		requireNoError(t, log.Close())
 	}
 }
+
+func TestScanJustAfterAnotherDoesNotTakeARotatedLogForPaused(t *testing.T) {
+	f := newFixture(t, "settle_time = '40s'")
+	log, err := os.OpenFile(f.writeFile("log", "the old content"), os.O_WRONLY|os.O_APPEND, 0)
+	requireNoError(t, err)
+	defer log.Close()
+	scanAfter := func(pause time.Duration) {
+		f.uptime += pause
+		f.advanceMinutes(0)
+	}
+	scanAfter(0)
+	requireNoError(t, log.Truncate(0))
+	for range 6 {
+		_, err := log.WriteString("a line")
+		requireNoError(t, err)
+		scanAfter(f.getScanInterval())
+	}
+	scanAfter(100 * time.Millisecond)
+	if f.requireAccepted(); len(f.listGrowingFiles()) != 1 {
+		t.Errorf("growing files = %q, expected the log", f.listGrowingFiles())
+	}
+	scanAfter(f.getScanInterval())
+	f.requireAccepted(6 * len("a line"))
+}

@@ -199,8 +199,10 @@ func (w *Watcher) isStable(tracked *trackedFile, now time.Duration) bool {
 }
 
 // isFrameComplete reports whether a file that is overwritten within its settle time is between two writes.
-func (tracked *trackedFile) isFrameComplete(now time.Duration) bool {
-	return tracked.isFrame() && (tracked.sample.isClosed || now > tracked.changedAt)
+// A contact can start a scan just after another, between which even a busy log has not grown.
+func (w *Watcher) isFrameComplete(tracked *trackedFile, now time.Duration) bool {
+	hasPaused := now > tracked.changedAt && (tracked.pattern == patternFrame || now-tracked.changedAt >= w.getScanInterval()/2)
+	return tracked.isFrame() && (tracked.sample.isClosed || hasPaused)
 }
 
 // chooseAction returns what is due for a file. The caller holds w.mutex.
@@ -210,7 +212,7 @@ func (w *Watcher) chooseAction(tracked *trackedFile, isRemovable bool, now time.
 	switch {
 	case now < tracked.retryAt && (tracked.tornCount == 0 || !isStable || tracked.isDatabaseBusy):
 		return actionNone
-	case tracked.isWaiting() && (isStable || tracked.isFrameComplete(now)):
+	case tracked.isWaiting() && (isStable || w.isFrameComplete(tracked, now)):
 		return actionAccept
 	case exceedsMaxDelay && tracked.phase == phaseWaiting:
 		return actionSnapshot
