@@ -12,6 +12,7 @@ A model that had not written the import traced these. Simulation seeds apply to 
 | history check 9123 | A duplicate is listed as a delivery, and fetched again. | Only an imported original counted as awaiting the hook in its place. | Any original does. `TestDuplicateOfAnUnarchivedFileIsImportedAsADuplicate` |
 | history check 9314 | The same | The original was archived, and the record for the duplicate was lost with the base's disk. | A complete export shows that no other content came in between. `TestUnarchivedRepeatOfAnArchivedFileIsImportedAsADeliveryOnlyIfItMayBeARevert` |
 | history check 9123, second run | `backlog_lost` stays, and `recover` prints `done`. The check's exemption `base_lost` hid it. | A duplicate was archived only with an original that this base had archived. | An earlier base counts too. `TestDuplicateIsArchivedWithACopyThatTheEarlierBaseHasArchived` |
+| 9020868, with the same features, on a commit of the same day | A new file waits for the operator. | Moving code had deleted a method that the node used through an optional interface. A run that had accepted only members then got no order. | A compile-time assertion. `TestMemberOfARunWithoutAContactNeedsNoOperatorAtARestoredBase` |
 
 If the repeat's file is at its path, or the row in between may be in a chunk that is still to come, the repeat is still imported as a delivery, because it may be a revert or a `send --again`.
 
@@ -27,6 +28,13 @@ If the repeat's file is at its path, or the row in between may be in a chunk tha
 | history check 9123, like 9208 before | that a version with k pieces on a relay survives its station | it continued increments, which hides in `saved_bytes = 0`. Its payload had 71 of 38,480 bytes, and the station and the base had both been restored. That is the limit of P3 for deltas. |
 
 The record of 9208 is gone and its rerun passed, so I infer its cause from the equal symptom.
+
+## Known issues that the checks still find
+
+| Seeds | Issue | Expected failure |
+| --- | --- | --- |
+| 9002971 at 8a06dfbd; 9030004 and 9030023 at 63d3cf0c with `-steps 140 -enable base-restore,station-loss,watch,large-files,base-disk-loss` | Versions that wait for their successors fill small relays or a small base. | `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor` |
+| history check 9302 and 9318 | A station restarts on a full disk that refuses overwrites, and [lacks acks](station-kill-on-full-disk-loses-ack.md). | `TestScenarioStationKeepsItsAcksOnADiskThatRefusesOverwrites` |
 
 ## Not reproduced
 

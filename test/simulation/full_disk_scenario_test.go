@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"courier/internal/api"
+	"courier/internal/knownbug"
 	"courier/test/promises/rules"
 )
 
@@ -47,5 +48,24 @@ func TestScenarioRestoredStationAcceptsAFileOnceAfterAFullDisk(test *testing.T) 
 		station.ensureProcess()
 		t.passTime(2 * settleTime)
 		station.recordListing()
+	})
+}
+
+func TestScenarioStationKeepsItsAcksOnADiskThatRefusesOverwrites(test *testing.T) {
+	knownbug.Expect(test, "station-kill-on-full-disk-loses-ack", "the station has lost the ack")
+	runScenario(test, nil, func(t *trial) {
+		station, relay := t.stations[0], t.relays[0]
+		station.sendVersion(station.newSource("sent", ""), newIncompressibleContent(1, 1000))
+		t.runContact(relay, station)
+		t.runContact(relay, t.base)
+		station.recordFault(rules.FaultEvent{Kind: rules.FaultDiskFull})
+		station.ensureProcess().refusesWrites.Store(true)
+		t.runContact(relay, station)
+		before, beforeErr := station.getClient().GetStatus(context.Background())
+		station.killProcess()
+		after, afterErr := station.getClient().GetStatus(context.Background())
+		if t.requireSuccess(beforeErr, afterErr); after.DeliveredFiles < before.DeliveredFiles {
+			t.recordEvent(rules.FailureEvent{Description: "the station has lost the ack"})
+		}
 	})
 }

@@ -34,6 +34,8 @@ type process struct {
 	contacts listener[contactHandler]
 	members  *memberListener
 	isKilled atomic.Bool
+	// refusesWrites makes even an overwrite fail, as on a full disk with copy-on-write.
+	refusesWrites atomic.Bool
 	// mutationsUntilKill counts down to a kill in the middle of whatever the node is doing.
 	mutationsUntilKill atomic.Int64
 }
@@ -91,6 +93,8 @@ func (p *process) interceptOperation(op vfs.Op, path string) error {
 	}
 	if p.isKilled.Load() {
 		return syscall.ENODEV
+	} else if op == vfs.OpWrite && p.refusesWrites.Load() {
+		return syscall.ENOSPC
 	}
 	return nil
 }
