@@ -70,3 +70,18 @@ func TestRenamedVersionRefersToTheIncrementBeforeARefusedOne(t *testing.T) {
 	r.deliverAll()
 	r.expectFinished("day.1")
 }
+
+func TestFileThatIsRenamedAfterItsRefusalStartsNoNewChain(t *testing.T) {
+	r := newProtectedRoute(t)
+	r.refuseIncrement()
+	r.deliverAll()
+	r.requireNoError(r.station.Disk.Rename(watchedDirectory+"day", watchedDirectory+"day.1"))
+	r.growFile("day.1", 50_000)
+	r.visitStation(r.relays[0])
+	if usedBytes := r.station.Monitor.GetStatus().UsedBytes; usedBytes > 0 {
+		t.Fatalf("the station has stored %d bytes, expected no increment", usedBytes)
+	}
+	r.settleFiles()
+	r.deliverAll()
+	r.expectFinished("day.1")
+}

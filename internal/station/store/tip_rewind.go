@@ -101,6 +101,9 @@ func (s *Station) rewindTip(ctx context.Context, refused *source) error {
 
 // isChainSuspended reports whether the input gets no increment, because its next version will refer to a rewound tip.
 func (s *Station) isChainSuspended(a *acceptance) bool {
-	t := a.pathTip
-	return t != nil && t.IsRewound() && t.Inode == vfs.GetStamp(a.Info).Inode && t.SizeBytes <= a.Info.Size() && s.exceedsAllowance(a.Info.Size())
+	t, inode := a.pathTip, vfs.GetStamp(a.Info).Inode
+	if name := s.tips.FindName(inode); name != "" { // The file may have been renamed since.
+		t = s.tips.ReadTip(name)
+	}
+	return t != nil && t.IsRewound() && t.Inode == inode && t.SizeBytes <= a.Info.Size() && s.exceedsAllowance(a.Info.Size())
 }
