@@ -341,3 +341,16 @@ func TestUnarchivedRepeatOfAnArchivedFileIsImportedAsADeliveryOnlyIfItMayBeAReve
 		})
 	}
 }
+
+func TestRequestedResendOfALostStoreDoesNotWaitIfTheNewStoreHasRepeatedIt(t *testing.T) {
+	x, original := newMemoryFixture(t), newSource(1, "a", 10)
+	resend := newSource(2, "a", 0, copyContentOf(original), func(f *sourceFile) { f.Again = true })
+	repeat := newSource(3, "a", 0, copyContentOf(original))
+	x.sendFiles(original)
+	x.removeOutput()
+	x.restoreBase(newAnsweredState(3, collectIDs(original, repeat)), testExport{rows: []*sourceFile{repeat}, wasRestored: true})
+	x.expectOutcome(repeat, history.Duplicate)
+	x.sendFiles(resend)
+	x.expectUndecided()
+	x.expectTree(map[string]*sourceFile{resend.outputName(): resend})
+}

@@ -11,9 +11,15 @@ import (
 // given it its path. See journal/restore-by-import.md.
 
 // isUncertain reports whether an earlier base may have delivered a later version that the history lacks.
+// A requested candidate is also written for its later duplicates, of which one may be known to be the newest.
 func (in Input) isUncertain() bool {
-	return !in.mayBeNewest(in.Candidate) || !in.Accepted.Contains(in.Candidate.ID) && slices.ContainsFunc(in.OpenRows, func(row *history.Entry) bool {
-		return row.ContentKey() != in.Candidate.ContentKey() && in.Order.IsNewer(row, in.Candidate)
+	isCertain := func(version *history.Entry) bool {
+		return in.mayBeNewest(version) && (in.Accepted.Contains(version.ID) || !slices.ContainsFunc(in.OpenRows, func(row *history.Entry) bool {
+			return row.ContentKey() != version.ContentKey() && in.Order.IsNewer(row, version)
+		}))
+	}
+	return !isCertain(in.Candidate) && !slices.ContainsFunc(in.Copies, func(other *history.Entry) bool {
+		return in.IsRequested && other.Outcome == history.Duplicate && in.Order.IsNewer(other, in.Candidate) && isCertain(other)
 	})
 }
 
