@@ -1,6 +1,8 @@
 package station_test
 
 import (
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/node"
 	"courier/internal/role/roletest"
+	"courier/internal/storage/vfs"
 )
 
 // refuseIncrement gives the base a pinned basis beside which the whole file does not fit, and an increment that it
@@ -84,4 +87,41 @@ func TestFileThatIsRenamedAfterItsRefusalStartsNoNewChain(t *testing.T) {
 	r.settleFiles()
 	r.deliverAll()
 	r.expectFinished("day.1")
+}
+
+func TestRefusalThatArrivesDuringTheFirstIncrementUnderANewNameRewindsTheTip(t *testing.T) {
+	r := newProtectedRoute(t)
+	var isArmed atomic.Bool
+	reviewEnded := make(chan struct{})
+	r.station.InjectFaults(func(op vfs.Op, path string) error {
+		if op == vfs.OpWrite && strings.Contains(path, ".spool") && isArmed.CompareAndSwap(true, false) {
+			go func() {
+				defer close(reviewEnded)
+				service := r.getStationService()
+				roletest.WaitUntil(t, "the station has the refusal", func() (hasRefusal bool) {
+					service.Node.WithState(func(state *node.State) { hasRefusal = !state.Ledger.GetRequest(service.Identity.ID).Resend.IsEmpty() })
+					return hasRefusal
+				})
+				service.ReviewDeltas(t.Context())
+			}()
+			select {
+			case <-reviewEnded:
+			case <-time.After(time.Second): // The review must wait for the increment.
+			}
+		}
+		return nil
+	})
+	r.refuseIncrement()
+	r.requireNoError(r.station.Disk.Rename(watchedDirectory+"day", watchedDirectory+"day.1"))
+	r.growFile("day.1", 50_000)
+	isArmed.Store(true)
+	r.deliverAll()
+	if !isArmed.Swap(false) { // On a loaded machine, the refusal can precede the increment.
+		<-reviewEnded
+	}
+	r.growFile("day.1", 100_000)
+	r.visitStation(r.relays[0])
+	if usedBytes := r.station.Monitor.GetStatus().UsedBytes; usedBytes > 0 {
+		t.Errorf("the station has stored %d bytes, expected no increment", usedBytes)
+	}
 }

@@ -71,10 +71,12 @@ func (s *Station) continueChain(a *acceptance, kind manifest.DeltaKind) (*source
 	name := tips.GetName(a.Path)
 	a.pathTip = s.tips.ReadTip(name)
 	if renamed := s.tips.FindName(vfs.GetStamp(a.Info).Inode); renamed != "" && renamed != name {
+		s.deltas.renameMutex.RLock()
 		src, err := s.continueTip(a, kind, s.tips.ReadTip(renamed))
 		if err == nil {
 			s.tips.RemoveTip(renamed)
 		}
+		s.deltas.renameMutex.RUnlock()
 		if !errors.Is(err, errNoDelta) {
 			return src, err
 		}

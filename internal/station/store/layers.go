@@ -2,6 +2,7 @@ package store
 
 import (
 	"iter"
+	"sync"
 
 	"courier/internal/format/manifest"
 	"courier/internal/station/store/tips"
@@ -18,6 +19,8 @@ type deltaTable struct {
 	replacements map[manifest.FileID]*source // by [manifest.Secret.Replaces]
 	successors   map[manifest.FileID]*source // by [manifest.Delta.Previous]
 	claimedTips  map[manifest.FileID]bool
+	// renameMutex keeps a tip from being rewound while it moves to another path. It is taken after a path's lock, and before Station.mutex.
+	renameMutex sync.RWMutex
 	// replacementBytes is the disk space that stays free for the largest replacement.
 	replacementBytes int64
 	// chainBytes is the size that the basis files of the chains with an unsettled delta will have.

@@ -72,13 +72,22 @@ func (s *Station) findLatestPath(increment *source) (path string) {
 }
 
 // rewindTip moves the tip of the chain of refused back to its predecessor, if only increments lie in between.
-func (s *Station) rewindTip(ctx context.Context, refused *source) error {
-	path := s.findLatestPath(refused)
+func (s *Station) rewindTip(ctx context.Context, refused *source) (err error) {
+	for path := ""; err == nil && path != s.findLatestPath(refused); { // A rename may have moved the tip meanwhile.
+		path = s.findLatestPath(refused)
+		err = s.rewindTipOfPath(ctx, path, refused)
+	}
+	return err
+}
+
+func (s *Station) rewindTipOfPath(ctx context.Context, path string, refused *source) error {
 	unlockPath, err := s.lockedPaths.Lock(ctx, path)
 	if err != nil {
 		return err
 	}
 	defer unlockPath()
+	s.deltas.renameMutex.Lock()
+	defer s.deltas.renameMutex.Unlock()
 	name := tips.GetName(path)
 	t := s.tips.ReadTip(name)
 	if t == nil {
