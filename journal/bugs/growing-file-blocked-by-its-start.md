@@ -23,7 +23,16 @@ Those files wait at the station until the base has more space. A test that let t
 
 **A rename before the refusal arrives.** A tester (a model) found it, with the case `renamed_growing_file_is_blocked_by_its_start`. The station looked for the tip at the refused increment's path,
 but a later increment had moved it to the new one. It now follows the chain to its last increment (`TestRenamedVersionRefersToTheIncrementBeforeARefusedOne`). The case passes.
-By reading, a file that is renamed after the rewind and keeps growing still starts a new chain.
+
+That test timed out once in CI. 320 runs on two busy cores, and a pause of 11 s at each of its 67 steps, did not repeat that. Random delays of the disks' operations did, in 2 of 400 runs,
+and showed two faults of the product. After each the file started a new chain, and never arrived.
+
+| Order | Fix | Test |
+| --- | --- | --- |
+| The rewind precedes the first increment under the new name. | The suspension finds the tip by its inode. | `TestFileThatIsRenamedAfterItsRefusalStartsNoNewChain` |
+| The rewind overlaps that increment, which holds only the lock of the new path. This still failed 3 of 1,500 runs. | One lock covers the rewind and the move of a tip. | `TestRefusalThatArrivesDuringTheFirstIncrementUnderANewNameRewindsTheTip` |
+
+With both fixes, 3,000 runs with those delays passed.
 
 **A rewritten header (open).** In `rewritten_header_is_blocked_by_acked_start`, the probable cause was that `spliceVersion` refuses to overwrite acked bytes in place. A trial without that check
 still delivered nothing, so the check is not the only cause. Removing it would also lose the overwritten acked bytes. I did not find the other cause. The station keeps the file, and the base warns with `delivery_blocked`.

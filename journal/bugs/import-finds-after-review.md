@@ -13,6 +13,7 @@ A model that had not written the import traced these. Simulation seeds apply to 
 | history check 9314 | The same | The original was archived, and the record for the duplicate was lost with the base's disk. | A complete export shows that no other content came in between. `TestUnarchivedRepeatOfAnArchivedFileIsImportedAsADeliveryOnlyIfItMayBeARevert` |
 | history check 9123, second run | `backlog_lost` stays, and `recover` prints `done`. The check's exemption `base_lost` hid it. | A duplicate was archived only with an original that this base had archived. | An earlier base counts too. `TestDuplicateIsArchivedWithACopyThatTheEarlierBaseHasArchived` |
 | 9020868, with the same features, on a commit of the same day | A new file waits for the operator. | Moving code had deleted a method that the node used through an optional interface. A run that had accepted only members then got no order. | A compile-time assertion. `TestMemberOfARunWithoutAContactNeedsNoOperatorAtARestoredBase` |
+| 9030838 at 63d3cf0c, with the long histories below | A requested resend of a lost store waits for the operator. | The new store's duplicate does not supersede a requested file, and did not vouch for it either. | It does. `TestRequestedResendOfALostStoreDoesNotWaitIfTheNewStoreHasRepeatedIt` |
 
 If the repeat's file is at its path, or the row in between may be in a chunk that is still to come, the repeat is still imported as a delivery, because it may be a revert or a `send --again`.
 
@@ -33,10 +34,12 @@ The record of 9208 is gone and its rerun passed, so I infer its cause from the e
 
 | Seeds | Issue | Expected failure |
 | --- | --- | --- |
-| 9002971 at 8a06dfbd; 9030004 and 9030023 at 63d3cf0c with `-steps 140 -enable base-restore,station-loss,watch,large-files,base-disk-loss` | Versions that wait for their successors fill small relays or a small base. | `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor` |
+| 9002971 at 8a06dfbd; 9030004, 9030023, 9030504, 9030545, 9030565, 9030615 and 9030820 of 1,000 at 63d3cf0c with `-steps 140 -enable base-restore,station-loss,watch,large-files,base-disk-loss` | Versions that wait for their successors fill small relays, a small base or the station. For the last five I read only the final listings. | `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor` |
 | history check 9302 and 9318 | A station restarts on a full disk that refuses overwrites, and [lacks acks](station-kill-on-full-disk-loses-ack.md). | `TestScenarioStationKeepsItsAcksOnADiskThatRefusesOverwrites` |
 
 ## Not reproduced
+
+Two other failures of that sweep, 9021633 and 9021894, look like 9020868 and passed after its fix, which also changed their histories.
 
 Seed 10109 (`-enable base-restore,base-disk-loss`) was recorded at 4e311523 as a restored base that keeps an inquiry. It passes at that commit and at its parent, as do 10000 to 10399 there,
 so it was probably found before a rebase.
