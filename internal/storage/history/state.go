@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -97,36 +96,25 @@ func (s *state) indexTail() error {
 	}
 	s.index.log = s.replicas[0].log
 	hasSpace := s.index.log.Sync() == nil // a repair on a full disk leaves entries queued
-	var running *update // applied beside the reading of the next entries
-	var applier errgroup.Group
-	finishUpdate := func() error {
-		err := applier.Wait()
-		if err == nil && running != nil {
-			s.index.finishUpdate(running)
-		}
-		running, hasSpace = nil, hasSpace && err == nil
-		return ignoreNoSpace(err)
-	}
-	err := s.replicas[0].scanTail(func(offset int64, record []byte) error {
+	return s.replicas[0].scanTail(func(offset int64, record []byte) error {
 		entry, err := DecodeEntry(record)
 		if err == nil {
 			err = s.index.addEntry(&entry, func() (int64, error) { return offset, nil })
 		}
-		if err != nil || !hasSpace || len(s.index.getNewest().byID) < startFactor*s.options.recentRows {
-			return err
-		}
-		if err := finishUpdate(); err != nil || !hasSpace {
+		if err != nil || !hasSpace || s.index.countRecent() < startFactor*s.options.recentRows {
 			return err
 		}
 		if hasSpace = s.index.table.hasRoom(s.index.countRecent()); !hasSpace {
 			return nil
 		}
 		u := s.index.planUpdate([]anchor{{offset, entry.ID}}, offset+recordlog.FrameBytes+int64(len(record)))
-		running = u
-		applier.Go(func() error { return s.index.table.apply(u) })
+		if err := s.index.table.apply(u); err != nil {
+			hasSpace = false
+			return ignoreNoSpace(err)
+		}
+		s.index.finishUpdate(u)
 		return nil
 	})
-	return cmp.Or(finishUpdate(), err)
 }
 
 // isUpdateDue also holds after a start that has left a checkpoint from which the next cannot resume.
