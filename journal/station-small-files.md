@@ -42,6 +42,25 @@ The last step treats a burst as a chunk of a large file is treated. One compress
 - **A request without sizes** lets the daemon read them: 99 us became 40.
 - **One `send` for each file** takes 20 ms, of which `courier version` takes 10. Two TLS handshakes and the daemon's threads take most of the rest. I changed nothing.
 
+Three alternating runs of 100,000 files (20,000 for text and samples), at a load average of 80 to 115. No idle VM was free.
+
+| interface | files a second: 8a06dfbd | now | us: 8a06dfbd | now |
+| --- | --- | --- | --- | --- |
+| a directory | 29,200 to 50,400 | 60,500 to 85,200 | 52 to 66 | 30 to 35 |
+| many arguments | 23,000 to 30,800 | 43,900 to 58,200 | 77 to 82 | 38 to 43 |
+| `--json` | 23,600 to 39,900 | 47,500 to 56,500 | 76 to 85 | 44 to 55 |
+| the API, without sizes | 12,200 to 18,200 | 29,100 to 39,000 | 98 to 115 | 37 to 45 |
+| a repeated `send` | 12,700 to 15,200 | 22,100 to 33,100 | 106 to 123 | 50 to 70 |
+| a watch | 8,000 to 10,200 | 21,000 to 31,400 | 158 to 181 | 51 to 72 |
+| acks | 60,000 to 100,700 | 80,500 to 122,100 | 9 to 18 | 10 to 19 |
+| a directory on ext4, 50,000 files | 33,900 to 41,900 | 49,900 to 61,200 | 57 | 29 to 34 |
+| a watch on ext4, 50,000 files | 8,000 to 9,500 | 14,600 to 16,700 | 154 to 169 | 70 to 94 |
+| one `send` for each file, on ext4 | 40 to 47 | 41 to 44 | 19,000 to 20,100 | 18,500 to 22,600 |
+| text | 16,300 to 27,100 | 31,000 to 44,400 | 79 to 106 | 67 to 78 |
+| samples | 3,900 to 6,200 | 6,500 to 8,500 | 406 to 464 | 381 to 442 |
+
+Over two hops, acceptance now takes 2.1 to 2.7 s, the relay 0.5 to 0.9 s and the base 5.5 to 6.5 s. Twice the rate of `rsync` allows 4.1 s in all on an idle VM.
+
 ## What a station holds
 
 A station among 500 had peaked at 249 MiB with few pending files. Its heap profile had 79 MB: 39 of buffers, 21 of zstd encoders, and 8 of the filter in `sequence`. The rest is garbage up to the collector's
@@ -76,8 +95,8 @@ sources in memory. `history.log` is the authority from which its table is rebuil
 ## What stands in the way
 
 - **The profile is flat.** Beyond the limit's 10 us, 4 are SQLite and its log, 2 the closing of bundles, 3 the collector and the allocator, and 2 the command's own work. The table's one connection allows about 260,000 files a second.
-- **Compressible files cost more:** about 30 us for 1 kB of text, and 300 us for 1 kB of samples, whose trials of array formats dominate. A burst could reuse its last guess, but a lost copy keeps its ID only if its payload can be reproduced.
-- **A scan is one goroutine,** which limits a watch to about 40,000 new files a second. A tree with two files in each directory takes twice the CPU time.
+- **Compressible files cost more:** about 35 us more for 1 kB of text, and 350 us more for 1 kB of samples, whose trials of array formats dominate. A burst could reuse its last guess, but a lost copy keeps its ID only if its payload can be reproduced.
+- **A scan is one goroutine,** which limits a watch to about 30,000 new files a second. A tree with two files in each directory takes twice the CPU time.
 - **Files that were accepted under 0.4.0** still have a source of 640 bytes each. Relays hold their pieces under their own IDs, and their spool files are no batches.
 - **`store.Station` still has 286 methods, against 298 before.** The disk's space, the claims of refused files, the numbers of parts and the basis files of 0.2.0 now have types of their own. Kept copies, deltas, resends and reviews share the
   graph of sources and its mutex.
