@@ -68,6 +68,11 @@ So backpressure does not replace the booking.
 - I expected the linear program to use the fast gateways more. On seeds 2 and 4 its daily bytes for each gateway are close to courier's. It gains by matching ages to rides.
 - A gateway counted as unlimited until its first confirmation. It now publishes the upper limit that its open slice implies. That corrects its first hours, and no gain in latency was measured.
 
+## Other shapes
+[Measurements](../docs/measurements.md) has the presets. On 5 fleets like `regional` with 40 stations and 120 vehicles, the tail is 1.58 (0.4.0: 2.35) and the median 3.0 (3.0).
+One like `bench/scale/count.toml` with 40 stations and 240,000 unmerged files takes 1.01 and 1.04, as with 0.4.0. Neither was run with 500 stations.
+`govan`, `funnel`, `chain` and `weather` have no gateway, and give identical results with and without the upper limit.
+
 ## On real processes
 57 processes played two days of seed 101, 400 files, at `--scale 0.001 --speed 400`, on a VM with a load of 60 to 270. Every run delivered all files without a violation.
 The rates that the gateways published were within 8% of the true ones above 10 MB a day.
@@ -77,7 +82,7 @@ The rates that the gateways published were within 8% of the true ones above 10 M
 | 0.4.0 | 69.5, 23.7 | 72.6, 22.8 |
 | now | 50.8, 27.8 and 49.6, 26.5 | 33 to 39, 25 to 26 (6 seeds) |
 
-**The emulated tail is a third longer than the simulated one, and the cause is not known.** In the first run, the slowest files were those of the first 10 hours. The sampled inventories
+**The emulated tail is a third longer than the simulated one, and the cause is not known.** In both runs, the slowest files were those of the first 10 hours. The sampled inventories
 show their copies only on vehicles and slow gateways for over a day. At this scale, control bytes are a quarter to a half of the traffic on the slowest uplinks.
 
 ## What remains
