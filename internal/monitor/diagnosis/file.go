@@ -87,7 +87,7 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 		result.Reason = api.ReasonSourceLost
 	case missingAtBase <= 0 && file.HasReference:
 		result.Reason = api.ReasonAwaitsContent
-	case missingAtBase <= 0 && s.Ledger().GetStagedFiles(file.ID.Station).Contains(file.ID):
+	case missingAtBase <= 0 && file.IsSealed && s.Ledger().GetStagedFiles(file.ID.Station).Contains(file.ID): // Other nodes know their markers.
 		result.Reason = api.ReasonAwaitsMembers
 	case missingAtBase <= 0:
 		result.Reason = api.ReasonAtBase

@@ -60,6 +60,9 @@ func TestPiecesAtTheBase(t *testing.T) {
 			publishHoldings := func(author fleet.NodeID, profile custody.Profile, indexes piece.IndexSet) {
 				source := custody.NewLedger(author, 1, nil)
 				source.Publish(&profile)
+				if profile.Role == fleet.RoleBase { // as for a file in the catalogue of a lost store
+					source.PublishStagedFiles(custody.NewIDSet(file.ID))
+				}
 				source.PublishHoldings(custody.Chunk(file.ID), []custody.Holding{{Indexes: indexes, Outline: custody.NewOutline(file.Header)}})
 				for record := range source.Records() {
 					ledger.Merge(record)
