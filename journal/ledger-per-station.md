@@ -1,5 +1,7 @@
 # A ledger per station
 
+[Gossip in a large fleet](gossip-in-a-large-fleet.md) supersedes the first two points of the last section.
+
 ## Problem
 
 Every node got every station's facts and reports, each hello listed the whole ledger, and each change made every contact walk it.

@@ -14,6 +14,8 @@ from scale_harness import WORK_DIRECTORY, Node, measure_contact, measure_disk_mi
 __all__ = ["WORK_DIRECTORY", "Node", "measure_contact", "measure_disk_mib", "measure_seconds", "print_figures", "run_preload", "send_unbundled_files",
            "wait_until", "write_files"]
 
+MAX_UNBUNDLED_COUNT = 65_536
+
 
 def run_preload(mode: str, node: Node, *arguments: Any) -> None:
     """Appends records to the archive of the stopped node. COURIER_PRELOAD may name a built program."""
@@ -23,6 +25,8 @@ def run_preload(mode: str, node: Node, *arguments: Any) -> None:
 
 def send_unbundled_files(station: Node, base: Node, file_count: int, size_bytes: int) -> None:
     """Starts station, and has it accept files that travel alone. Each then stands for a bundle of a larger backlog."""
+    if file_count > MAX_UNBUNDLED_COUNT:
+        sys.exit(f"FILE_COUNT is {file_count}, but a station sends at most {MAX_UNBUNDLED_COUNT} files alone before their acks")
     for node in (station, base):  # A base would take the records of an unknown run for a sign of its restore.
         run_preload("old-base", node, "-base", base.directory)
     station.start_daemon()
