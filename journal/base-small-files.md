@@ -100,5 +100,6 @@ I first ended every pause at 1,024 files. On the emulated hard disk, 20,000 file
 `files NAME` read the whole log. Each segment of 8,192 entries now has a Bloom filter of its names, stored so that one lookup reads 512 bytes of each. With 14 million entries a name takes 0.06 to 0.19 s, and the same
 name as a glob, which still reads everything, 2.3 s from memory. The filters cost 2 bytes and 0.4 us an entry. No page took over 0.6 s with that history (`deskload -delivered 14000000 -pending 3000000`, one run on a busy VM).
 
-Two costs of the first start after an upgrade remain. The table takes 9 to 11 s for a million entries, of which a third is reading and could overlap the inserts. That run's first start also peaked at 1,115 MiB, and its second at 345.
+Two costs of the first start after an upgrade remain. The table takes 9 to 13 s for a million entries on a busy VM, two thirds of it in SQLite. Commit 42d71fd7 read the next entries meanwhile, which gave
+10.6 s twice against 12.2 and 13.1, with 217 MB of RSS instead of 141. It was reverted. The first start with 14 million entries also peaked at 1,115 MiB, and its second at 345.
 The likely cause is the event feed, which collects all earlier deliveries for one observation.
