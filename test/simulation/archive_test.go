@@ -87,8 +87,7 @@ func (a *archive) observeGrowingFiles() {
 	base := a.trial.base
 	isIdle := func(_ string, stamp vfs.Stamp) bool {
 		// A member repeats its torn writes before it leads, as a single base does before it serves.
-		isServing := base.process != nil && (base.memberKey == nil || base.process.contacts.isListening())
-		return isServing && !base.mayHaveFailed() && min(base.Uptime(), time.Since(stamp.ChangeTime)) > time.Second/2
+		return base.process != nil && !base.isFollower() && !base.mayHaveFailed() && min(base.Uptime(), time.Since(stamp.ChangeTime)) > time.Second/2
 	}
 	a.checkGrowingUploads()
 	a.visitNewFiles(growingDirectory, isIdle, func(key rules.FileKey, _ uint64) { a.trial.recordEvent(rules.PrefixEvent{FileKey: key}) })

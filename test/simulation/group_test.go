@@ -111,6 +111,9 @@ func (g *baseGroup) maintainMembers() {
 	}
 }
 
+// isFollower requires a process.
+func (m *machine) isFollower() bool { return m.memberKey != nil && !m.process.contacts.isListening() }
+
 func (p *process) hasEnded() bool {
 	select {
 	case <-p.exited:

@@ -41,7 +41,7 @@ func (a *archive) uploadGrowingFile(disk vfs.FS, variables map[string]string) {
 // checkGrowingUploads requires that a healthy base gives the hook all bytes within maxGrowingUploadDelay.
 func (a *archive) checkGrowingUploads() {
 	uploads, base := &a.growingUploads, a.trial.base
-	if base.process == nil || base.process != uploads.process || base.mayHaveFailed() || !base.process.hasHook {
+	if base.process == nil || base.process != uploads.process || base.mayHaveFailed() || !base.process.hasHook || base.isFollower() {
 		uploads.process, uploads.healthySince = base.process, time.Now()
 	}
 	if end := a.trial.hookFailsUntil.Load(); end != nil && end.After(uploads.healthySince) {
