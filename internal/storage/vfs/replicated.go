@@ -11,6 +11,8 @@ type Replicated interface {
 	IsReplicated(path string) bool
 	// ConfirmLeadership returns nil only if this member was the leader at some time during the call.
 	ConfirmLeadership() error
+	// CheckTerm fails once the term is known to have ended. It does not wait.
+	CheckTerm() error
 	// CopyAhead copies the large local file at path to a majority, so that its rename delays no other change.
 	// It changes the file's change time.
 	CopyAhead(path string, digest [sha256.Size]byte) error

@@ -107,7 +107,7 @@ func (f *FS) finishBatch(batch []*submission, refusals []error, err error) {
 	}
 	for _, s := range batch {
 		if count := len(s.operations); err != nil || count == 0 {
-			s.err = f.checkTerm()
+			s.err = f.CheckTerm()
 		} else {
 			s.refusals, refusals = refusals[:count], refusals[count:]
 		}
@@ -157,12 +157,12 @@ func (f *FS) proposeBatch(id serial, batch []*submission, intentOffset int64, pr
 		operations = append(operations, &operation{kind: kindWrite, name: intentName, offset: intentOffset, data: intents})
 	}
 	c := command{kind: commandInline, id: id, body: wire.AppendList(make([]byte, 0, countBytes(operations)), operations, appendOperation)}
-	err := f.checkTerm()
+	err := f.CheckTerm()
 	if err == nil && (len(c.body) > maxInlineBytes || slices.ContainsFunc(operations, func(o *operation) bool { return o.content != serial{} })) {
 		err, c = f.mirror.saveOwnSegment(id, c.body, operations), describeSegment(id, c.body, operations)
 	}
 	<-previousProposed
-	if err = cmp.Or(err, f.checkTerm()); err != nil {
+	if err = cmp.Or(err, f.CheckTerm()); err != nil {
 		f.endTerm(err) // No later command may be committed without this one.
 		if c.kind == commandInline {
 			f.mirror.removeStaged(f.layout.listStaged(operations))
@@ -200,12 +200,12 @@ func (f *FS) proposeCommand(c command, operations []*operation) func() ([]error,
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
 			delete(m.waiters, c.id)
-			return nil, f.checkTerm()
+			return nil, f.CheckTerm()
 		}
 	}
 }
 
 func (f *FS) commitBarrier(c command) error {
 	_, err := f.proposeCommand(c, nil)()
-	return cmp.Or(err, f.checkTerm())
+	return cmp.Or(err, f.CheckTerm())
 }

@@ -91,7 +91,8 @@ func (f *FS) Close() {
 	f.endTerm(errors.New("its base has stopped"))
 }
 
-func (f *FS) checkTerm() error {
+// CheckTerm implements [vfs.Replicated].
+func (f *FS) CheckTerm() error {
 	if cause := context.Cause(f.lifetime); errors.Is(cause, group.ErrNotLeader) {
 		return cause
 	} else if cause != nil {
@@ -140,7 +141,7 @@ func (f *FS) SyncDirectory(path string) error {
 		return err
 	}
 	if f.unawaitedCount.Load() == 0 {
-		return f.checkTerm()
+		return f.CheckTerm()
 	}
 	return f.submit()
 }
@@ -162,7 +163,7 @@ func (f *FS) awaitRemovals() error {
 	if f.unawaitedRemovalCount.Load() > 0 {
 		return f.submit()
 	}
-	return f.checkTerm()
+	return f.CheckTerm()
 }
 
 // Mkdir implements [vfs.FS].
@@ -271,7 +272,7 @@ func (t tree) Link(oldPath, newPath string) error {
 
 func (t tree) Remove(path string) error {
 	n := t.findName(path)
-	if err := t.checkTerm(); err != nil { // It may be the source of a command that will yet be committed.
+	if err := t.CheckTerm(); err != nil { // It may be the source of a command that will yet be committed.
 		return err
 	} else if n == "" {
 		t.forgetSource(path)
@@ -282,7 +283,7 @@ func (t tree) Remove(path string) error {
 	switch {
 	case isAbsent(err) && t.layout.isContent(n): // Another program has taken only this member's copy.
 		t.submitLater(&operation{kind: kindRemove, name: n})
-		return cmp.Or(t.checkTerm(), err)
+		return cmp.Or(t.CheckTerm(), err)
 	case err != nil:
 		return err
 	case info.IsDir():
@@ -302,7 +303,7 @@ func (t tree) RenameNoReplace(oldPath, newPath string) error {
 
 func (t tree) renameFile(oldPath, newPath string, mayReplace bool) (err error) {
 	source, n := t.findName(oldPath), t.findName(newPath)
-	switch err = t.checkTerm(); {
+	switch err = t.CheckTerm(); {
 	case err != nil:
 	case source == "" && n == "":
 		t.forgetSource(newPath)

@@ -77,7 +77,7 @@ func (b *renameBatch) addDelivery(sourcePath, path string, mayReplace, isRename 
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := cmp.Or(f.checkTerm(), f.describeFile(o, sourcePath, maxPackedDeliveryBytes)); err != nil {
+	if err := cmp.Or(f.CheckTerm(), f.describeFile(o, sourcePath, maxPackedDeliveryBytes)); err != nil {
 		return err
 	}
 	description, isDescribed, copied := f.takeDescription(sourcePath)

@@ -48,7 +48,7 @@ func (f *FS) OpenFile(path string, flag int, mode fs.FileMode) (vfs.File, error)
 	n := f.findName(path)
 	if flag&(os.O_WRONLY|os.O_RDWR|os.O_CREATE) == 0 {
 		return f.disk.OpenFile(path, flag, mode)
-	} else if err := f.checkTerm(); err != nil {
+	} else if err := f.CheckTerm(); err != nil {
 		return nil, err
 	} else if n == "" && !f.isFutureState(path) {
 		return f.disk.OpenFile(path, flag, mode)
@@ -199,7 +199,7 @@ func (h *file) change(o *operation, applyLocally func(vfs.File) error) error {
 	if isDue {
 		return h.flush()
 	}
-	return h.fs.checkTerm()
+	return h.fs.CheckTerm()
 }
 
 func (h *file) use(operate func(vfs.File) error) error {
@@ -284,7 +284,7 @@ func (h *file) PunchHole(offset, length int64) error {
 }
 
 // Sync returns once a majority has the changes in its log.
-func (h *file) Sync() error { return cmp.Or(h.flush(), h.fs.checkTerm()) }
+func (h *file) Sync() error { return cmp.Or(h.flush(), h.fs.CheckTerm()) }
 
 func (h *file) Stat() (info fs.FileInfo, err error) {
 	if err := h.flush(); err != nil {

@@ -1,6 +1,8 @@
 package upload
 
 import (
+	"context"
+
 	"courier/internal/format/manifest"
 	"courier/internal/storage/vfs"
 )
@@ -19,4 +21,14 @@ func (n *Notifier) reportRemovals(ids []manifest.FileID) {
 			replicated.ReportRemoval(n.deliveries.LocateFile(entry), entry.SizeBytes)
 		}
 	}
+}
+
+// notifyWithinTerm starts no hook at a deposed leader. A rename that has failed there may yet be committed, and replace file.
+func (n *Notifier) notifyWithinTerm(ctx context.Context, file Notification) error {
+	if replicated, isGroup := n.fs.(vfs.Replicated); isGroup {
+		if err := replicated.CheckTerm(); err != nil {
+			return err
+		}
+	}
+	return n.options.Notify(ctx, file)
 }

@@ -150,7 +150,7 @@ func (r *run) uploadFile(ctx context.Context, file Notification, location string
 	original := r.prepareUploadCopy(file)
 	defer func() { r.reviewUploadCopy(ctx, file, location, original, err) }()
 	r.deliveries.MarkUploading(file.ID, !file.IsMissing)
-	if r.withoutLock(func() { err = r.options.Notify(ctx, file) }); err != nil || file.IsMissing {
+	if r.withoutLock(func() { err = r.notifyWithinTerm(ctx, file) }); err != nil || file.IsMissing {
 		return err
 	}
 	if err := r.checkUploadedContent(file, location, verifiedStamp); err != nil {
