@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Write a scenario that offers files faster than the hardware can pass them, for `courier emulate --speed 300`.
+"""Write a scenario that offers files faster than the hardware can pass them.
 
-bytes  One station offers the first files of another scenario at once. Relays shuttle between it and the base, and
-       the quotas keep the backlog within small disks.
-limit  Stations offer a steady load and a burst of small files, through gateways that are always connected.
+bytes  For `courier emulate --speed 300`. One station offers the first files of another scenario at once. Relays shuttle
+       between it and the base, and the quotas keep the backlog within small disks.
+limit  For `--speed 1`. Stations offer a steady load and a burst of small files, through gateways that are always connected.
 
 Arguments are in real seconds, and in real bytes a second, at that speed.
 """
@@ -15,7 +15,7 @@ import random
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-SPEED = 300  # so that a refused file is offered again after 2 s
+BYTES_SPEED = 300  # so that a refused file is offered again after 2 s
 Row = Sequence[object]
 
 
@@ -31,8 +31,8 @@ def write_scenario(directory: Path, nodes: list[Row], contacts: list[Row], files
     write_table(directory / "files.csv", "time_s,station,path,size_bytes", files)
 
 
-def make_contact(start_seconds: float, end_seconds: float, relay: str, peer: str, bytes_per_second: float) -> Row:
-    return round(start_seconds * SPEED), round(end_seconds * SPEED), relay, peer, bytes_per_second * 8 / 1e6 / SPEED
+def make_contact(start_seconds: float, end_seconds: float, relay: str, peer: str, bytes_per_second: float, speed: float) -> Row:
+    return round(start_seconds * speed), round(end_seconds * speed), relay, peer, bytes_per_second * 8 / 1e6 / speed
 
 
 def write_bytes_scenario(arguments: argparse.Namespace) -> None:
@@ -59,7 +59,7 @@ def write_bytes_scenario(arguments: argparse.Namespace) -> None:
         for peer, *offsets in ("base", -0.5, -0.25), ("station", 0, 1), ("base", 1.25, 2.25):
             arrival_seconds, departure_seconds = (start_seconds + offset * window_seconds for offset in offsets)
             if arrival_seconds >= 0:
-                contacts.append(make_contact(arrival_seconds, departure_seconds, relays[number % len(relays)], peer, arguments.link_rate))
+                contacts.append(make_contact(arrival_seconds, departure_seconds, relays[number % len(relays)], peer, arguments.link_rate, BYTES_SPEED))
     nodes: list[Row] = [("base", "base", quota_bytes), ("station", "station", quota_bytes)]
     write_scenario(arguments.output_directory, nodes + [(name, "relay", quota_bytes) for name in relays], contacts, files)
     print(f"{len(files)} files, {total_bytes / 1e9:.2f} GB, {len(contacts)} contacts")
@@ -76,11 +76,11 @@ def write_limit_scenario(arguments: argparse.Namespace) -> None:
     offers = [(ramp_seconds * generator.random() ** 0.5, arguments.file_bytes) for _ in range(steady_count)]
     offers += [(arguments.seconds / 2 + generator.uniform(0, arguments.burst_seconds), arguments.burst_file_bytes) for _ in range(arguments.burst_files)]
     files: list[Row] = [
-        (round(seconds * SPEED, 1), generator.choices(stations, cum_weights=weights)[0], str(index), round(generator.expovariate(1 / mean_bytes)))
+        (round(seconds, 3), generator.choices(stations, cum_weights=weights)[0], str(index), round(generator.expovariate(1 / mean_bytes)))
         for index, (seconds, mean_bytes) in enumerate(sorted(offers))
     ]
     pairs = [(gateway, "base") for gateway in gateways] + list(zip(itertools.cycle(gateways), stations))
-    contacts = [make_contact(0, arguments.seconds, gateway, peer, arguments.link_rate) for gateway, peer in pairs]
+    contacts = [make_contact(0, arguments.seconds + arguments.drain_seconds, gateway, peer, arguments.link_rate, 1) for gateway, peer in pairs]
     members = ["base", *(f"base-{number}" for number in range(2, arguments.base_members + 1))]
     roles = [*((name, "base") for name in members), *((name, "station") for name in stations), *((name, "relay") for name in gateways)]
     write_scenario(arguments.output_directory, [(*role, int(arguments.quota_bytes)) for role in roles], contacts, files)
@@ -95,8 +95,8 @@ def main() -> None:
     for_bytes.add_argument("--total-bytes", type=float, default=400e9, help="of all files")
     for_bytes.add_argument("--size-factor", type=float, default=1, help="multiplies each file's size")
     for_bytes.add_argument("--relays", type=int, default=60, help="the number of relays")
-    for_bytes.add_argument("--concurrent-contacts", type=int, default=6, help="at the station, and at the base")
-    for_bytes.add_argument("--window-seconds", type=float, default=4, help="the length of a contact")
+    for_bytes.add_argument("--concurrent-contacts", type=int, default=3, help="at the station, and at the base")
+    for_bytes.add_argument("--window-seconds", type=float, default=36, help="the length of a contact")
     for_bytes.set_defaults(write=write_bytes_scenario, seconds=10_000, link_rate=50e6, quota_bytes=12e9)
     for_limit.add_argument("--stations", type=int, default=500, help="the number of stations")
     for_limit.add_argument("--gateways", type=int, default=16, help="the number of gateways")
@@ -106,6 +106,7 @@ def main() -> None:
     for_limit.add_argument("--burst-files", type=int, default=1_000_000, help="the number of files in the burst")
     for_limit.add_argument("--burst-file-bytes", type=float, default=2000, help="their mean size")
     for_limit.add_argument("--burst-seconds", type=float, default=60, help="the length of the burst")
+    for_limit.add_argument("--drain-seconds", type=float, default=0, help="for which the contacts outlast --seconds")
     for_limit.add_argument("--seed", type=int, default=1, help="of the times, sizes and stations")
     for_limit.set_defaults(write=write_limit_scenario, seconds=480, link_rate=125e6, quota_bytes=2e9)
     for question in for_bytes, for_limit:
