@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -67,15 +68,30 @@ func extractFleetInPlace(t *testing.T, archivePath string) deltaFleet {
 	f := openDeltaFleet(t)
 	runTar(t, "-xzf", archivePath, "-C", f.directory)
 	requireSuccess(t, filepath.WalkDir(f.directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && (entry.Name() == "lineage" || entry.Name() == "unoffered") {
-			markOriginal(t, path, "courier "+entry.Name()+" 1")
+		if err == nil && selfIdentifyingFormats[entry.Name()] != "" {
+			markOriginal(t, path, selfIdentifyingFormats[entry.Name()])
 		}
 		return err
 	}))
 	return f
 }
 
-// markOriginal makes a self-identifying file what 0.2.0 would have written to its present inode.
+const originFormat = "courier group origin 1"
+
+// selfIdentifyingFormats has the format of each self-identifying file by its name.
+var selfIdentifyingFormats = map[string]string{
+	"lineage": "courier lineage 1", "lineage-replicas": "courier lineage replicas 1", "unoffered": "courier unoffered 1", "origin": originFormat,
+}
+
+// putIdentity writes the 16 bytes that identify path to destination.
+func putIdentity(t *testing.T, destination []byte, path string) {
+	var stat unix.Statx_t
+	requireSuccess(t, unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &stat))
+	binary.BigEndian.PutUint64(destination, stat.Ino)
+	binary.BigEndian.PutUint64(destination[8:], uint64(stat.Btime.Sec*1e9+int64(stat.Btime.Nsec)))
+}
+
+// markOriginal makes a self-identifying file what its release would have written to its present inode.
 // It shares no code with package statefile.
 func markOriginal(t *testing.T, path, format string) {
 	encoded, err := os.ReadFile(path)
@@ -83,11 +99,12 @@ func markOriginal(t *testing.T, path, format string) {
 	if !bytes.HasPrefix(encoded, []byte(format)) {
 		t.Fatalf("%s starts with %.30q, expected %q", path, encoded, format)
 	}
-	var stat unix.Statx_t
-	requireSuccess(t, unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &stat))
 	checksum, body := encoded[len(format)+4:], encoded[len(format)+8:]
-	binary.BigEndian.PutUint64(body, stat.Ino)
-	binary.BigEndian.PutUint64(body[8:], uint64(stat.Btime.Sec*1e9+int64(stat.Btime.Nsec)))
+	putIdentity(t, body, path)
+	if format == originFormat { // It ends with the identity of the output directory.
+		nodeDirectory := strings.TrimSuffix(strings.TrimSuffix(path, "/group/origin"), "/store")
+		putIdentity(t, body[len(body)-16:], filepath.Join(nodeDirectory, "delivered"))
+	}
 	binary.BigEndian.PutUint32(checksum, crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli)))
 	requireSuccess(t, os.WriteFile(path, encoded, 0o600))
 }

@@ -1,4 +1,4 @@
-// Package release checks this build against stores and contacts that releases 0.1.0 to 0.4.0 wrote.
+// Package release checks this build against stores and contacts that releases 0.1.0 to 0.5.0 wrote.
 // testdata/README.md describes the data and names the tests that wrote it.
 package release
 

@@ -18,7 +18,7 @@ func getStoresArchive(version string) string { return "testdata/" + version + "/
 // runWithSecondCopyStores runs test on the fleet of each release that has second copies.
 func runWithSecondCopyStores(t *testing.T, test func(*testing.T, deltaFleet)) {
 	t.Parallel()
-	for _, version := range []string{"0.3.0", "0.4.0"} {
+	for _, version := range []string{"0.3.0", "0.4.0", "0.5.0"} {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
 			test(t, extractFleetInPlace(t, getStoresArchive(version)))
@@ -26,7 +26,7 @@ func runWithSecondCopyStores(t *testing.T, test func(*testing.T, deltaFleet)) {
 	}
 }
 
-// The files that only the stores of 0.3.0 and 0.4.0 have, named by their state there.
+// The files that only the stores of 0.3.0 and later have, named by their state there.
 var (
 	unarchivedFile    = pinnedFile{"unarchived.txt", 1, 50_000} // its hook is pending, and the station has a second copy
 	unarchivedSamples = pinnedFile{"unarchived.i32", 1, 40_000} // the same

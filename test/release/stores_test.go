@@ -12,7 +12,9 @@ import (
 	"courier/internal/fleet"
 )
 
-func (f pinnedFile) getSHA256() string { return fmt.Sprintf("%x", sha256.Sum256(f.getContent())) }
+func computeSHA256(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
+
+func (f pinnedFile) getSHA256() string { return computeSHA256(f.getContent()) }
 
 // findListing returns the only entry of file in listing.
 func findListing(t *testing.T, listing []api.File, file pinnedFile) api.File {

@@ -3,7 +3,6 @@ package release
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -45,29 +44,24 @@ func TestWriteSecondCopyStores(t *testing.T) {
 		t.Logf("%s%s", node.MustRun("status"), node.MustRun("files"))
 		node.Kill()
 	}
-	archiveDirectory(t, f.directory, getStoresArchive(strings.Fields(clitest.MustRun(t, "--version"))[2]))
+	archiveDirectory(t, f.directory, getStoresArchive(getBinaryVersion(t)))
 }
 
 // deliverUnarchivedFiles delivers three files whose hook succeeds, and then files and increments whose hook fails.
 func (f deltaFleet) deliverUnarchivedFiles() {
-	makeRoundTrip := func() {
-		for _, stop := range []*clitest.Node{f.station, f.base, f.station} {
-			f.truck.Visit(stop)
-		}
-	}
 	f.enableHook()
 	archivedFiles := []pinnedFile{announcedFile, originalFile, extendedFile.truncateTo(50_000)}
 	for _, file := range archivedFiles {
 		f.sendFile(file)
 	}
-	makeRoundTrip()
+	f.makeRoundTrip(f.truck)
 	f.waitForHooks(archivedFiles...)
 	requireSuccess(f.t, os.Remove(filepath.Join(f.base.Directory, "hook-enabled")))
 
 	for _, file := range []pinnedFile{unarchivedFile, unarchivedSamples, firstVersion, displacedFile} {
 		f.sendFile(file)
 	}
-	makeRoundTrip()
+	f.makeRoundTrip(f.truck)
 	for sizeBytes, end := 40_000, time.Now().Add(growthDetectionTime); time.Now().Before(end); sizeBytes += 100 {
 		f.growLog(growingLog.truncateTo(sizeBytes))
 		time.Sleep(time.Second)
@@ -75,6 +69,6 @@ func (f deltaFleet) deliverUnarchivedFiles() {
 	f.sendFile(secondVersion)
 	f.sendFile(displacingFile)
 	f.pushFile(f.station, appliedPush)
-	makeRoundTrip()
+	f.makeRoundTrip(f.truck)
 	clitest.WaitUntil(f.t, "the station has applied the push", func() bool { return os.Remove(getInboxPath(f.station, appliedPush)) == nil })
 }
