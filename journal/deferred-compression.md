@@ -61,6 +61,10 @@ collection waits for every thread.
 In one trace on a busy VM, the link took 131 of the 550 MB that the fast methods would have tried, and only one JPEG file was attempted. The
 scheduler should send first what cannot be improved.
 
+**The contact now does that.** Up to 16 planned first copies let others pass for 5 s while the fast methods work towards them, and the link never waits for one. A trace before the change had the link take
+about 75 MB of seismic data as it was, and 2 s of cancelled improvements. The mix now shrinks 1.28 times instead of 1.21, and takes 34.0 s on an idle VM against the earlier 36.5. Those two are from different VMs, seeds and
+commits, so the change was not measured by itself. The 8 to 12 s on unlimited links were no regression: an idle VM has 5.1 s, and the busy one lacked the cores.
+
 ## The JPEG codec did not get faster
 
 It codes 24 million symbols for 11.1 MB, at 38 ns each. The profile is flat: the range coder has 28%, Huffman codes 23% and the model the rest.

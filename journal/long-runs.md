@@ -133,3 +133,5 @@ to measure the change by itself. The other passes belong to the formats. On tmpf
 | and ten requests that read ahead instead of four (not committed) | 59.8 | 100, 46 |
 
 I had blamed the window, but the station's disk is the limit, at 77% busy. It idles for 50 to 100 ms after each large pass, whose memory the next needs, and for the last 1.5 s of 13.5, while the last file crosses and the relay commits.
+
+On an idle VM the kept change has 69 MB/s (65 to 70). Parity with a small page cache is still unmeasured. Sending a request stripe by stripe is the only option above that needs no cache.
