@@ -71,8 +71,8 @@ MUTATIONS = {
     "group-empty-voter": Mutation(
         "base/group/rejoin.go", "case isLate && !state.IsStale:", "case isLate || state.IsStale:", "P2|P3|a node serves", features="base-group"),
     "hook-destination": Mutation(
-        "base/store/upload", "Destination: source,", "Destination: source[:0] + r.layout.GetOutputPath(entry).String(),", "P2 the hook's file"),
-    "hook-order": Mutation("base/store/upload", "if !n.IsCurrent {", "if false {", "P3 the hook gets"),
+        "base/store/upload", "notification.IsMissing = source,", "notification.IsMissing = source[:0] + r.layout.GetOutputPath(entry).String(),", "P2 the hook's file"),
+    "hook-order": Mutation("base/store/upload", "if n.IsCurrent {", "if true {", "P3 the hook gets"),
     "loss-tolerance": Mutation("scheduler", "holders, int(header.LossTolerance))", "holders, 0)", "P3 protected meets"),
     "false-protection": Mutation(
         "scheduler/protection.go", "return search.survivesLosses(", "return len(holders) > 0 || search.survivesLosses(", "P3 a protected file survives"),
@@ -98,7 +98,7 @@ MUTATIONS = {
     "relay-ignores-acks": Mutation("node", "if needsRemoval {", 'if needsRemoval && n.Identity.Role.String() != "relay" {', "a done contact"),
     "status-count": Mutation(
         "station", "status.ExpiredFiles = statistics.Expired.FileCount", "status.DeliveredFiles += statistics.Expired.FileCount", "status agrees"),
-    "verify-without-hash": Mutation("base/store/delivery", "if err == nil && digest != entry.SHA256 {", "if false {", "verify agrees"),
+    "verify-without-hash": Mutation("base/store/delivery", "if err == nil && digest != expectedDigest {", "if false {", "verify agrees"),
 
     # Only the simulation loses power.
     "simulated-spool-fsync": Mutation("station/spool", "err = w.file.Sync()", "err = nil", "P4 the station|P3 an accepted", "crash"),
@@ -135,7 +135,7 @@ MUTATIONS = {
     "lost-increment-stays-pending": Mutation(
         "base", "marks = append(marks, manifest.MarkUnusable(file.ID))", "", "a node serves.*still awaits", scenario="AnnouncedIncrementIsLostWithTheStore"),
     "full-station-replaces-nothing": Mutation(
-        "station/store", "s.diskReserveBytes.Load(), s.mayExceedQuotaBeside(s.reservedBytes-ownBytes)", "s.diskReserveBytes.Load(), ownBytes < 0", "P3 an accepted",
+        "station/store", "s.disk.GetReserveBytes(), s.mayExceedQuotaBeside(s.reservedBytes-ownBytes)", "s.disk.GetReserveBytes(), ownBytes < 0", "P3 an accepted",
         scenario="UnusableDeltasFillTheStation"),
     "checksum-selects-the-basis": Mutation(
         "base/store", "!errors.Is(err, errUnusable) && !errors.Is(err, tree.ErrReadBack) &&", "!errors.Is(err, errUnusable) &&", "P3 an accepted",
@@ -181,7 +181,7 @@ MUTATIONS = {
         "base/store/upload", "recordResult(entry, !notification.IsMissing)", "recordResult(entry, true)", "P4 an unarchived file",
         scenario="RecoverFetchesASupersededVersion"),
     "restored-base-uploads-at-once": Mutation(
-        "base/store/delivery", "in.AwaitsImport(entry.ID) || in.MayHaveReplacedLatest(), err", "false && in.WasRestored, err", "P5 |P3 the hook gets",
+        "base/store/delivery", "in.MustHookWait(), err", "false && in.WasRestored, err", "P5 |P3 the hook gets",
         "base-restore,hook-failure,moving-hook"),
     "lost-resend-stays-unarchived": Mutation("base/outlook.go", "s.archiveResentFiles()", "", "a node serves", scenario="SecondDiskLossTakesTheResends"),
     "lost-resend-unreported": Mutation(
