@@ -1,6 +1,7 @@
 package base_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"testing"
 	"time"
@@ -77,5 +78,25 @@ func TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor(t *testing.T) {
 			x.confirmBase(api.Confirmation{})
 		}
 		x.expectWarning("version_unconfirmed", false)
+	})
+}
+
+// The base warns version_unconfirmed instead, which asks for more than the file needs.
+func TestFileThatWaitsForTheAckOfALostCopyAsksForAConfirmation(t *testing.T) {
+	knownbug.Expect(t, "held-copy-has-the-wrong-warning", "warning history_lost")
+	runRestoreTest(t, func(x restoreFleet) {
+		content := make([]byte, 1_100_000) // too large for x.fast
+		rand.Read(content)
+		restore := x.backUpNode(x.base)
+		x.sendText("event", string(content))
+		x.slow.Visit(x.station) // This relay is then lost.
+		restore()
+		x.answerRequests()
+		x.station.ReplaceStationStore()
+		x.sendText("event", string(content))
+		x.answerRequests()
+		x.station.Visit(x.base)
+		time.Sleep(3 * time.Second)
+		x.expectWarning("history_lost", true)
 	})
 }

@@ -34,8 +34,9 @@ The record of 9208 is gone and its rerun passed, so I infer its cause from the e
 
 | Seeds | Issue | Expected failure |
 | --- | --- | --- |
-| 9002971 at 8a06dfbd; 9030004, 9030023, 9030504, 9030545, 9030565, 9030615 and 9030820 of 1,000 at 63d3cf0c with `-steps 140 -enable base-restore,station-loss,watch,large-files,base-disk-loss` | Versions that wait for their successors fill small relays, a small base or the station. For the last five I read only the final listings. | `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor` |
+| 9002971 at 8a06dfbd; 9041008 at 5c48ec2a; 9030004, 9030023, 9030504, 9030545, 9030565, 9030615 and 9030820 of 1,000 at 63d3cf0c with `-steps 140 -enable base-restore,station-loss,watch,large-files,base-disk-loss` | Versions that wait for their successors fill small relays, a small base or the station. For most I read only the final listings. | `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor` |
 | history check 9302 and 9318 | A station restarts on a full disk that refuses overwrites, and [lacks acks](station-kill-on-full-disk-loses-ack.md). | `TestScenarioStationKeepsItsAcksOnADiskThatRefusesOverwrites` |
+| 9051042 at 5c48ec2a, `-enable base-restore,station-loss,watch` | A file waits for the ack of an open row with its content, whose pieces are lost. A plain `confirm` ends that hold, but only a staged held file causes the warning `history_lost`. The base should count this file as held too. | `TestFileThatWaitsForTheAckOfALostCopyAsksForAConfirmation` |
 
 ## Not reproduced
 
@@ -43,3 +44,17 @@ Two other failures of that sweep, 9021633 and 9021894, look like 9020868 and pas
 
 Seed 10109 (`-enable base-restore,base-disk-loss`) was recorded at 4e311523 as a restored base that keeps an inquiry. It passes at that commit and at its parent, as do 10000 to 10399 there,
 so it was probably found before a rebase.
+
+## Runs
+
+All ran on a busy 32-core VM. Unnamed commits were between these and have been rebased.
+
+| Commit | Check | Passed |
+| --- | --- | --- |
+| 8a06dfbd | simulation from 9000000 | 2,997 of 3,000 |
+| 63d3cf0c | the long histories from 9030000 | 992 of 1,000 |
+| 63d3cf0c | `TestPromisesHoldUnderFaults` from 9000; history check with three losses from 9321 | 4 of 4; 10 of 10 |
+| 5c48ec2a | simulation from 9040000 | 1,499 of 1,500 |
+| 5c48ec2a | from 9050000, `-enable base-restore,station-loss,watch` | 1,499 of 1,500 |
+| 5c48ec2a | history check with three losses from 9341 | 8 of 8 |
+| 90f4b934 | `TestPromisesHoldUnderFaults` from 9010 | 3 of 3 |
