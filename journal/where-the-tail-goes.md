@@ -113,5 +113,6 @@ misses the deadline at half of its load in both builds, and is left out.
 - **Trips.** They add 0.5% to no input, because [honest announcements](trips-and-plans.md#why-trips-gain-nothing-there) remove only a sixth of the forecast's error.
 - **Plans.** `cgr`, with every true contact, gains 14.0% ± 3.4 on these fleets. The target asks for 70% of that from a plan that lacks the breakdowns and cancellations.
 - **All together.** Trips and the station's link add 2 points to stays. The prototype's -27% had foreseen breakdowns and free gossip between all nodes.
-- **The median without inputs.** It is 3 to 31% longer on the fleets with several hand-offs: `mine-funnel`, `dispatched-handoffs` and `chain`. The build before this entry's changes has the same loss on three of them. I suspect the
-  refit's lower trust in upstream holders at a relay. The tail of `mine-funnel` is 10% shorter. Reverting the relays' parameters one at a time on those families would show it.
+- **The median without inputs.** It is 3 to 31% longer on the fleets with several hand-offs: `mine-funnel`, `dispatched-handoffs` and `chain`. The cause is the refit's `relayParameters` (cee750d0). With the
+  earlier ones, seed 41 of the first two has the median and the tail of 0.4.0 again, so `mine-funnel` also loses the 10% that its tail had gained. The earlier `stationParameters` do not restore the median.
+  I kept the refit, because three fleets do not decide that trade. The next step is that comparison on all 36, one parameter at a time, beginning with `horizonExponent` and `upstreamTrust`.
