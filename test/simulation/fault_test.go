@@ -93,10 +93,10 @@ func (m *machine) limitDisk(freeBytes int) {
 	m.recordFault(rules.FaultEvent{Kind: rules.FaultDiskFull})
 	m.disk.SetCapacity(space.TotalBytes - space.FreeBytes + int64(freeBytes))
 	m.isFull, m.fullUntil = true, time.Now().Add(t.drawDuration(30*time.Second))
-	if disk, end := m.disk, m.fullUntil; m.memberKey != nil { // The trial may be waiting for a commit that needs this member.
+	if end := m.fullUntil; m.memberKey != nil { // The trial may be waiting for a commit that needs this member.
 		time.AfterFunc(time.Until(end), func() {
 			if m.fullUntil.Equal(end) {
-				disk.SetCapacity(diskCapacityBytes)
+				m.disk.SetCapacity(diskCapacityBytes)
 			}
 		})
 	}
