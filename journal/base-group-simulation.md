@@ -68,7 +68,15 @@ A history takes 1.0 s of CPU, although it has more members and faults than the o
 
 ## Results
 
-The sweeps are still running.
+The code changed while the sweeps ran, on 4 to 8 cores of a busy machine. **The 20,000 histories were not reached.**
+
+| Code | Histories | Failed |
+| --- | --- | --- |
+| five builds from 5c37a544 on, one of them with every batch as a pipeline | 7,770 | none |
+| about 02effaab | 3,405 | A deposed leader ran the hook of a version on the bytes of its successor, whose rename it took for failed; it now starts no hook. The checker judged a follower's growing file. One more trial hung, because the harness had freed an earlier disk. |
+| about 9f66698e | 4,430 | 124357: a follower kept a blob for over 10 s. **Untraced.** It may be one that a copy has overtaken, which expires after 10 minutes. |
+
+The first two of those fixes could not be replayed, because the seeds take another course in the next build. The core passed 5,000 histories again after the change of its probes.
 
 A mutant whose leader applies its entries before their commit is caught at seed 51, and one whose empty member votes at seed 470 (`test/promises/mutate.py --only group-early-ack --only group-empty-voter`). The first shows as members with different
 files, and the second as a group that never catches up. Both seeds pass without the mutation.

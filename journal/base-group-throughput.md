@@ -29,7 +29,7 @@ The old benchmark hid a part of the gap and made another: on one file system thr
 
 - **Moving the leader's sources to their staged names at the end of a term** (19f635b7). On a full disk that failed, and the fallback staged the segment again, which repeated three files in the emulator. Now the base can change no file after its term, and the sources stay.
 - **A checkpoint in the background** was planned. The profile showed 4 s of 120 for checkpoints, so it was not built.
-- The first benchmark on an idle VM ran into its timeout, and its buffered output was lost.
+- Both benchmarks on an idle VM ran into my timeouts before three members had finished. They gave only the old code (43 to 51%), and two trials each of a group of one (89 and 100%) and of the catch-up of 1 kB files (90 and 93%).
 
 ## Catch-up
 
@@ -47,6 +47,7 @@ The second alone changed nothing visible (median 4.5 s, at most 4.8). With both 
 
 ## What stands in the way
 
+- **On one busy machine** three members reach 53 to 63% of a single base, which has itself become half as fast again.
 - **On separate machines** a burst of a million small files beside files of 30 MB reached about 4,500 files a second against 7,000 (27e32709, one run, with a failover in it). The deliverer spent 21 s of 80 packing and 30 s waiting for commits, of which the renames took 24.
 - **A batch below 4,096 files has no pipeline,** so its two round trips add to the cycle. Planning the next batch during them would need the history's rows before their commit.
 - **Files of 32 KiB to 8 MiB are created on a follower before the commit,** 46 s of a follower's 120 in a fleet with mixed sizes. Copying them ahead from the assembly, or packing up to 256 KiB, are untried.
