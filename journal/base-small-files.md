@@ -85,6 +85,9 @@ The store alone misled me. Profiles of whole daemons on separate machines showed
 I first ended every pause at 1,024 files. On the emulated hard disk, 20,000 files of 20 kB then took 615 seeks and 23.1 s of the disk's time, against 437 and 20.8 s. With the old 8,192 and no pipeline there, they take
 302 seeks and 17.4 s against 429 and 20.0 s. Batches of 128 MiB (18.4 s) and a single subdirectory (18.6 s) were no better. Those are the emulation's counters on a VM with a load average above 190, whose wall times say nothing.
 
+Whole daemons on an idle VM, one trial each: 240 relays unloaded 240,000 files of 20 kB at 8 cores in 24.1 s with an fsync for each (3de78222), and in 15.9 s with barriers (9f66698e). The base's CPU time fell from 127 to 89 s.
+On the emulated hard disk, 40,000 such files took 36.1 s from a relay to their ack, which is 1,108 a second, with the disk busy for 93% of it.
+
 ## What stands in the way
 
 - **Manifests.** The last run delivered 7,500 files a second with 3.8 cores for the daemon and about two for the tunnel and the emulator. The profile suggests 90,000 manifests of 11 files, each at 1 ms: opening, verification,
