@@ -104,7 +104,7 @@ func (l *Ledger) listRedundantFacts(record *Record, fact Fact) (redundant []*Rec
 		case known.Author != record.Author:
 		case known.factID == record.factID || known.Body.(Fact).implies(fact):
 			return nil, false
-		case fact.implies(known.Body):
+		case fact.implies(known.Body) && !l.isOriginalMark(known, record):
 			redundant = append(redundant, known)
 		}
 	}
@@ -163,5 +163,8 @@ func (l *Ledger) mergeFact(record *Record, fact Fact) {
 	l.notifyWatchers(nil, record)
 	if fact.Kind() == KindRunOrder && record.Author == l.self.id && l.ownRuns != nil {
 		l.publishRunOrder()
+	}
+	if mark, isMark := fact.(*Mark); isMark {
+		l.republishLaterMark(mark.Relay)
 	}
 }

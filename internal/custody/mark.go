@@ -43,9 +43,9 @@ type Mark struct {
 	// Until is when a relay that is away is expected back.
 	Until fleet.Time
 	// Sequence exceeds the Sequence and Time of every mark of Relay that the author had seen. It is at least Time, which
-	// orders the marks of authors that have not heard from each other.
+	// orders the marks of authors that have not heard from each other. Releases up to 0.3.0 only count marks.
 	Sequence uint64
-	// Time orders only marks with equal sequences. It equals Sequence, except in the marks of earlier releases.
+	// Time orders only marks with equal sequences. It equals Sequence, except in a copy and up to release 0.3.0.
 	Time fleet.Time
 }
 
@@ -106,6 +106,78 @@ func (l *Ledger) chooseMarkSequence(relay fleet.NodeID, now fleet.Time) uint64 {
 		sequence = max(sequence, known.Sequence+1, uint64(max(known.Time, 0))+1)
 	}
 	return min(sequence, math.MaxInt64)
+}
+
+// publishCopy makes mark apply at every release, under this node's key.
+func (l *Ledger) publishCopy(mark Mark) {
+	mark.Sequence = l.chooseMarkSequence(mark.Relay, mark.Time)
+	l.Merge(NewFact(l.self.id, &mark, l.signer))
+}
+
+// listMarks returns the marks of relay. own has this node's original mark, and then its copy of another, if any.
+func (l *Ledger) listMarks(relay fleet.NodeID) (own, others []*Mark) {
+	for _, record := range l.listFactsAbout(KindMark, relay) {
+		if mark := record.Body.(*Mark); record.Author == l.self.id {
+			own = append(own, mark)
+		} else {
+			others = append(others, mark)
+		}
+	}
+	return own, others
+}
+
+// isOriginalMark reports whether known is the mark that this node keeps beside added, its copy of another mark.
+func (l *Ledger) isOriginalMark(known, added *Record) bool {
+	mark, isMark := added.Body.(*Mark)
+	if !isMark || added.Author != l.self.id || fleet.Time(mark.Sequence) <= mark.Time {
+		return false
+	}
+	own, _ := l.listMarks(mark.Relay)
+	return len(own) > 0 && known.Body == Body(own[0])
+}
+
+// findUnseenMark returns the last of marks that current overrides although it was made earlier, or nil.
+// The author of such a mark counts marks.
+func findUnseenMark(current *Mark, marks []*Mark) (unseen *Mark) {
+	if isCounted := fleet.Time(current.Sequence) < current.Time; isCounted {
+		return nil
+	}
+	for _, mark := range marks {
+		// The sequence of a copy must exceed its time.
+		if mark.Time > fleet.Time(current.Sequence) && mark.Time < math.MaxInt64-1 && (unseen == nil || mark.isLaterThan(*unseen)) {
+			unseen = mark
+		}
+	}
+	return unseen
+}
+
+// republishLaterMark copies the mark of relay that this node's own mark overrides without knowledge of it.
+func (l *Ledger) republishLaterMark(relay fleet.NodeID) {
+	current := l.marks[relay]
+	own, others := l.listMarks(relay)
+	if unseen := findUnseenMark(&current, others); unseen != nil && len(own) > 0 && *own[len(own)-1] == current {
+		l.publishCopy(*unseen)
+	}
+}
+
+// correctCopiedMark is called after a mark of relay was purged. If this node's copy applies, it copies the
+// mark that would apply without that.
+func (l *Ledger) correctCopiedMark(relay fleet.NodeID) {
+	current := l.marks[relay]
+	own, others := l.listMarks(relay)
+	if len(own) < 2 || *own[1] != current {
+		return
+	}
+	expected := own[0]
+	for _, mark := range others {
+		if mark.isLaterThan(*expected) {
+			expected = mark
+		}
+	}
+	expected = cmp.Or(findUnseenMark(expected, others), expected)
+	if expected.State != current.State || expected.Until != current.Until {
+		l.publishCopy(*expected)
+	}
 }
 
 func (l *Ledger) applyMark(mark *Mark) {

@@ -54,5 +54,8 @@ func (l *Ledger) removeFacts(isRemoved func(*Record) bool) {
 	}
 	for _, record := range removed {
 		l.notifyWatchers(record, nil)
+		if mark, isMark := record.Body.(*Mark); isMark {
+			l.correctCopiedMark(mark.Relay)
+		}
 	}
 }

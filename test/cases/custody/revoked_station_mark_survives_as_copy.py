@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A revocation must discard the marks of the revoked key (O32).
 
-Steps: the base marks the truck active. A station of release 0.4.0 that has not heard of that marks it lost, and a van of 0.4.0
+Steps: the base marks the truck active. A station of release 0.3.0 that has not heard of that marks it lost, and a van of 0.4.0
 takes the mark to the base. The base revokes the station.
 Expected: the truck is active again.
 Got: it stays lost and gets no pieces, because the base has replaced its own mark with a copy of the station's under its own key.
@@ -20,7 +20,7 @@ from link_harness import Node, meet, verdict  # noqa: E402
 base = Node("base", "base")
 link_harness.BIN = os.environ["COURIER_0_4_0"]
 truck, van = Node("truck", "relay"), Node("van", "relay")
-link_harness.BIN = os.environ["COURIER" if os.environ.get("CONTROL") == "1" else "COURIER_0_4_0"]
+link_harness.BIN = os.environ["COURIER" if os.environ.get("CONTROL") == "1" else "COURIER_0_3_0"]
 station = Node("ridge", "station")
 link_harness.BIN = os.environ["COURIER"]
 
