@@ -1,7 +1,5 @@
 package api
 
-import "context"
-
 // RequestAction is what the base asks a station to do with a file.
 type RequestAction string
 
@@ -40,14 +38,6 @@ type RequestedFile struct {
 // RequestEndpoint durably changes the base's requests, and returns the files concerned.
 var RequestEndpoint = Endpoint[FileRequest, []RequestedFile]{Name: "request"}
 
-// FilteredRequestEndpoint is [RequestEndpoint] under a name that release 0.2.0 refuses. That release ignores
-// IsUnarchived and IDs, and would apply the action to every file that matches the query.
+// FilteredRequestEndpoint is [RequestEndpoint] under the name that the commands of release 0.4.0 use with
+// IsUnarchived or IDs. A pushed upgrade leaves those commands installed.
 var FilteredRequestEndpoint = Endpoint[FileRequest, []RequestedFile]{Name: "filtered-request"}
-
-// ChangeRequests sends request to an endpoint that either applies all its filters or fails.
-func (c *Client) ChangeRequests(ctx context.Context, request FileRequest) ([]RequestedFile, error) {
-	if request.IsUnarchived || len(request.IDs) > 0 {
-		return FilteredRequestEndpoint.Call(ctx, c, request)
-	}
-	return RequestEndpoint.Call(ctx, c, request)
-}

@@ -33,7 +33,7 @@ const (
 type stationCoverage struct {
 	// futureProfileTime and futureUntil are the last times of a profile and of a coverage that were later than their receipt.
 	futureProfileTime, futureUntil fleet.Time
-	// hasCoverage is false for a station of release 0.3.0 or earlier.
+	// hasCoverage is false until a report has a coverage, which those that release 0.3.0 or earlier wrote lack.
 	hasCoverage bool
 	// latest is the last coverage, with the highest Until so far. Its counts include the files that the exceptions
 	// name, because those are withdrawn.

@@ -54,7 +54,6 @@ func (s *Service) ListOmissions(context.Context) map[fleet.NodeID][]role.Omissio
 		name, exceptions := s.GetNodeName(id), exceptionsByStation[id]
 		uncovered := role.Omission{Since: c.latest.Until.UTC(), Reason: name + " has not reported that it has read every watched path and named every file"}
 		if !c.hasCoverage {
-			uncovered.Reason += "; a station of release 0.3.0 or earlier needs an upgrade for that"
 			omissions[id] = append(omissions[id], listTruncatedPeriods(exceptions, id, name)...)
 		}
 		if s.Node.Keyring.IsRevoked(id) { // It will not report again, and must not make all later days unknown.

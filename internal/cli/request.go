@@ -59,7 +59,7 @@ func newRequestActionCommand(action api.RequestAction, summary, subject string) 
 			if err != nil {
 				return err
 			}
-			files, err := client.ChangeRequests(command.Context(), request)
+			files, err := api.RequestEndpoint.Call(command.Context(), client, request)
 			switch {
 			case err != nil:
 				return err

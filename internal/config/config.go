@@ -49,7 +49,6 @@ type Config struct {
 	DeliveryHookTimeout Duration `toml:"delivery_hook_timeout" comment:"Base: a delivery hook that runs longer is killed and retried."`
 	// DeliveryHookConcurrency is not written if it is 0, which selects 1, because release 0.4.0 refuses the key.
 	DeliveryHookConcurrency int `toml:"delivery_hook_concurrency,omitempty" comment:"Base: how many files the delivery hook gets at once."`
-	// GrowingUploadInterval is not written if it is 0, because release 0.2.0 refuses the key.
 	GrowingUploadInterval Duration `toml:"growing_upload_interval,omitempty" comment:"Base: how often the delivery hook gets each growing file that has changed."`
 	// GroupListen is not written if it is empty, because release 0.4.0 refuses the key.
 	GroupListen string `toml:"group_listen,omitempty" comment:"Base: HOST:PORT on which a member of a base group accepts the other members."`

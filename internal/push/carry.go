@@ -152,7 +152,7 @@ func (s *Service) isActive(ledger *custody.Ledger, id fleet.NodeID) bool {
 	return !s.core.Node.Keyring.IsRevoked(id) && ledger.GetMark(id).State != custody.RelayLost
 }
 
-// ListOffers implements [contact.Pushes]. A peer that runs a release without pushes asks for none.
+// ListOffers implements [contact.Pushes].
 func (s *Service) ListOffers(state *node.State, peer fleet.NodeID) (offers []scheduler.Transfer) {
 	for _, push := range s.listPending(state.Ledger) {
 		if indexes := s.held[push.ID]; !indexes.IsEmpty() && state.Ledger.GetPushReport(peer).Missing.Contains(push.ID) {

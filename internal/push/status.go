@@ -131,7 +131,7 @@ func (s *Service) describeSentPush(ledger *custody.Ledger, sent *sentPush, await
 		} else {
 			result.State, result.Failure = s.getResult(ledger, sent, index)
 		}
-		// A node of release 0.2.0 reports no results, but it does report the settings that are in effect.
+		// A push that release 0.2.0 has processed has no result, but the node reports the settings that are in effect.
 		if result.State == api.PushReceived && ledger.GetPushReport(recipient.Node).ConfigSequence == sent.push.ID.Sequence {
 			result.State = api.PushApplied
 		}

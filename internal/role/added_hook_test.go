@@ -24,7 +24,7 @@ func TestStationHearsOfAnAddedHookWithoutItsStatement(t *testing.T) {
 			_, importErr := role.ImportShortAckForTest(station, t.Context(), message)
 			return errors.Join(err, importErr)
 		},
-		"relay of release 0.2.0": func(_ *testing.T, base, station *role.Core) error {
+		"records without the statement": func(_ *testing.T, base, station *role.Core) error {
 			var records []*custody.Record
 			base.Node.WithState(func(state *node.State) { records = slices.Collect(state.Ledger.Records()) })
 			_, err := station.Node.MergeRecords(slices.DeleteFunc(records, func(record *custody.Record) bool { return record.Body.Kind() == custody.KindArchival })...)

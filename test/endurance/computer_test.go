@@ -1,7 +1,6 @@
 package endurance
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -83,9 +82,7 @@ func (d *deployment) crashFieldNode() {
 func (d *deployment) superviseDaemons() {
 	for _, c := range d.listComputers() {
 		if !c.IsRunning() {
-			// The unit of release 0.2.0 prefers the binary that its upgrade hook has installed.
-			pushedBinary, _ := filepath.EvalSymlinks(filepath.Join(c.Directory, releasePushDirectory, "courier"))
-			c.LaunchWithControl(cmp.Or(pushedBinary, c.installedBinary), d.getPath("clock"))
+			c.LaunchWithControl(c.installedBinary, d.getPath("clock"))
 		} else if peakBytes, err := c.ReadPeakResidentBytes(); err == nil {
 			d.peakRSSBytesByRole[c.role] = max(d.peakRSSBytesByRole[c.role], peakBytes)
 		}

@@ -12,9 +12,6 @@ import (
 	"courier/internal/config"
 )
 
-// releasePushDirectory is where the upgrade hook of release 0.2.0 installs a binary. The current hook ignores its arguments.
-const releasePushDirectory = "../bin"
-
 // linesOutsideTheFile matches the comments of "config show", and the settings that flags override.
 var linesOutsideTheFile = regexp.MustCompile(`(?m)^(#|listen =|discovery =).*\n`)
 
@@ -28,7 +25,7 @@ func (d *deployment) pushInitialSettings() {
 	// The interval is in real time.
 	d.pushSettings("base", "delivery_hook = ['env', 'RCLONE_CONFIG=%s', '%s', 'move', '%s']\ngrowing_upload_interval = '2s'", os.DevNull, hookPath, d.getPath("uplink"))
 	d.waitForBaseSettings()
-	d.pushSettings("all", "inbox_hook = ['../upgrade-hook.sh', '%s']", releasePushDirectory)
+	d.pushSettings("all", "inbox_hook = ['../upgrade-hook.sh']")
 	for _, kind := range []string{"drone", "truck"} {
 		d.pushSettings(kind, "quota = %d", quotasByKind[kind])
 	}

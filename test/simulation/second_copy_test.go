@@ -107,7 +107,7 @@ func (t *trial) recoverBase(mayConfirm bool) (requestedIDs []string) {
 	if !errors.Is(err, recovery.ErrUnfinished) {
 		t.base.requireAnswer(err)
 	}
-	requests, err := client.ChangeRequests(ctx, api.FileRequest{Action: api.RequestList})
+	requests, err := api.RequestEndpoint.Call(ctx, client, api.FileRequest{Action: api.RequestList})
 	t.base.requireAnswer(err)
 	for _, request := range requests {
 		if request.Request == api.RequestResend {
@@ -126,10 +126,12 @@ type resendChecker struct {
 
 func (c resendChecker) RoundTrip(request *http.Request) (*http.Response, error) {
 	t := c.machine.trial
-	if path.Base(request.URL.Path) == api.FilteredRequestEndpoint.Name {
-		var requested api.FileRequest
+	var requested api.FileRequest
+	if path.Base(request.URL.Path) == api.RequestEndpoint.Name {
 		body, err := request.GetBody()
 		t.requireSuccess(err, json.NewDecoder(body).Decode(&requested))
+	}
+	if requested.IsUnarchived || len(requested.IDs) > 0 {
 		lines, _ := listFiles(api.NewInProcessClient(c.machine.Name, c.process), api.FileQuery{}) // The request would fail too.
 		for _, line := range lines {
 			mayHaveTakenPath := func(other rules.FileLine) bool { // Its rename precedes its entry in the history.

@@ -224,7 +224,6 @@ func (s *Store) appendIntent(d *delivery.Delivery) error {
 		return err
 	}
 	s.intents[file.ID] = true
-	s.needsCompaction = s.needsCompaction || file.ID != d.Entry.ID // Release 0.2.0 rejects a recordReplacementIntent.
 	return appendIntentRecord(s.journal.Append, d)
 }
 

@@ -28,12 +28,11 @@ const (
 	recordReplacementIntent = 4
 )
 
-// signerRecordPrefix starts the record of a file's signer. It is the start of a recordBlocks of the zero ID, which
-// earlier releases skip, so that a base can be rolled back.
+// signerRecordPrefix starts the record of a file's signer. Each prefix is the start of a recordBlocks of the zero ID, which
+// a release that lacks the record skips, so that a base can be rolled back.
 var signerRecordPrefix = append(manifest.AppendFileID([]byte{recordBlocks}, manifest.FileID{}), 0, 0, 0)
 
-// extendedFilePrefix replaces recordFile for a secret that release 0.2.0 rejects. Earlier releases skip it for the same
-// reason, and pull the file's pieces again.
+// extendedFilePrefix replaces recordFile for a secret that fails hasOnlyBasicFields.
 var extendedFilePrefix = append(manifest.AppendFileID([]byte{recordBlocks}, manifest.FileID{}), 1, 0, 0)
 
 // bundlePrefix is extendedFilePrefix for a secret that release 0.4.0 rejects, such as that of a bundle.
@@ -48,7 +47,7 @@ type intent struct {
 	isMember bool
 }
 
-// hasOnlyBasicFields reports whether release 0.2.0 can decode secret.
+// hasOnlyBasicFields reports whether secret belongs in a recordFile.
 func hasOnlyBasicFields(secret manifest.Secret) bool {
 	return (secret.Delta == nil || !secret.Delta.IsChained) && secret.Encoding.RecodedChunkCount == 0 && secret == manifest.Secret{
 		Path: secret.Path, Version: secret.Version, ModTime: secret.ModTime, SHA256: secret.SHA256, Checkpoints: secret.Checkpoints, Key: secret.Key,
@@ -143,16 +142,13 @@ func (s *Store) replayRecord(record []byte, intents map[manifest.FileID]intent) 
 	d := wire.NewDecoder(record)
 	switch kind := d.ReadUint8(); kind {
 	case recordFile:
-		if !hasOnlyBasicFields(s.replayFile(d)) { // Release 0.3.0 has written it.
-			s.needsCompaction = true
-		}
+		s.replayFile(d)
 	case recordBlocks:
 		s.replayBlocks(d)
 	case recordIntent, recordReplacementIntent:
 		var replacementID manifest.FileID
 		if kind == recordReplacementIntent {
 			replacementID = manifest.ReadFileID(d)
-			s.needsCompaction = true
 		}
 		return s.replayIntent(d.ReadRest(), replacementID, false, intents)
 	default:
@@ -169,17 +165,15 @@ func (s *Store) replayIntent(encodedEntry []byte, replacementID manifest.FileID,
 	return err
 }
 
-// replayFile returns the secret of the record.
-func (s *Store) replayFile(d *wire.Decoder) manifest.Secret {
+func (s *Store) replayFile(d *wire.Decoder) {
 	header, secret := manifest.ReadHeader(d), manifest.ReadSecret(d)
 	if d.Finish() != nil || s.history.Contains(header.ID) {
-		return secret
+		return
 	}
 	if previous := s.files[header.ID]; previous != nil {
 		s.setState(previous, stateRemoved)
 	}
 	s.addFile(header, secret).isJournaled = true
-	return secret
 }
 
 func (s *Store) replayBlocks(d *wire.Decoder) {

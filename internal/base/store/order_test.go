@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -299,7 +300,7 @@ func TestRestoredBaseDoesNotWriteTheVersionAtThePathAgain(t *testing.T) {
 	x.expectTree(map[string]*sourceFile{original.outputName(): original})
 }
 
-func TestJournalHasOnlyFileRecordsThatEarlierReleasesCanRead(t *testing.T) {
+func TestRestartKeepsAPendingFileAndNoDeliveredReplacement(t *testing.T) {
 	x, chain := newChainFixture(t, vfs.NewMemory()), newSourceChain(1)
 	first, second, third := chain.addVersion(100), chain.addVersion(100), chain.addVersion(100)
 	x.sendFiles(first)
@@ -310,12 +311,9 @@ func TestJournalHasOnlyFileRecordsThatEarlierReleasesCanRead(t *testing.T) {
 	x.sendPieces(pending, 0)
 	x.restartStore()
 	x.expectPieces(pending, 0)
-	requireSuccess(t, x.store.journal.Scan(func(_ int64, record []byte) error {
-		if record[0] == recordFile || record[0] == recordReplacementIntent {
-			t.Errorf("the journal has a record of type %d, which release 0.2.0 rejects", record[0])
-		}
-		return nil
-	}))
+	if ids := listStagedIDs(x.store); !slices.Equal(ids, []manifest.FileID{pending.ID}) {
+		t.Errorf("staged IDs = %v, expected only %s", ids, pending.ID)
+	}
 }
 
 func TestVersionThatWaitedDoesNotReplaceAForeignFile(t *testing.T) {

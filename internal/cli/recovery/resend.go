@@ -31,7 +31,7 @@ func (r *recovery) requestAbsentFiles(ctx context.Context) error {
 	if err := r.reportBlockedPaths(ctx, absent); err != nil {
 		return err
 	}
-	requests, err := r.client.ChangeRequests(ctx, api.FileRequest{Action: api.RequestList})
+	requests, err := api.RequestEndpoint.Call(ctx, r.client, api.FileRequest{Action: api.RequestList})
 	if err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (r *recovery) requestResend(ctx context.Context, absent []absentFile) error
 	isRequested := map[string]bool{}
 	// IsUnarchived adds the superseded versions of which a station keeps a copy.
 	for _, isUnarchived := range []bool{true, false} {
-		files, err := r.client.ChangeRequests(ctx, api.FileRequest{Action: api.RequestResend, IsUnarchived: isUnarchived, IDs: ids})
+		files, err := api.RequestEndpoint.Call(ctx, r.client, api.FileRequest{Action: api.RequestResend, IsUnarchived: isUnarchived, IDs: ids})
 		if err != nil {
 			return err
 		}

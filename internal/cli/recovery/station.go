@@ -32,7 +32,7 @@ func (r *recovery) recoverStation(ctx context.Context) error {
 	if len(deliverable) > 0 {
 		r.printFiles("found", "the station cannot send %s that may still arrive", deliverable)
 		r.deferWork("let every relay call at the base and return, and repeat this command; it takes two such rounds to show that a file is lost. " +
-			"Upgrade the nodes of release 0.3.0 or earlier, which do not answer. Run 'courier relay mark' for each relay that is lost, " +
+			"Run 'courier relay mark' for each relay that is lost, " +
 			"and 'courier recover' at the base if it has the pieces and does not deliver")
 	}
 	if len(lost) == 0 {

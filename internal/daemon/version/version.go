@@ -7,7 +7,7 @@ import "runtime/debug"
 const Release = "0.5.0"
 
 // String returns Release, followed by the abbreviated commit hash when the
-// binary was built in a Git checkout, for example "0.3.0+3f9c2a1".
+// binary was built in a Git checkout, for example "0.5.0+3f9c2a1".
 func String() string {
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range info.Settings {

@@ -29,8 +29,7 @@ type Kind string
 const (
 	KindFiles  Kind = "files"  // files for the inbox
 	KindConfig Kind = "config" // one TOML document of settings
-	// KindWatches is KindConfig for a document that edits individual watches. Release 0.2.0 refuses this
-	// kind, which keeps it from replacing all of its watches with those.
+	// KindWatches is KindConfig for a document that edits individual watches.
 	KindWatches Kind = "watches"
 	// KindUpgrade is KindFiles for a first stage, which fails unless the node tries one of its files as a binary.
 	KindUpgrade Kind = "upgrade"

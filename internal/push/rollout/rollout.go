@@ -17,8 +17,7 @@ var ErrNoTrialNode = errors.New("no recipient is an active relay that is known t
 type Node struct {
 	Name string
 	Role fleet.Role
-	// Platform is empty unless the node has reported it. Disks and nodes of release 0.2.0, which try no binary,
-	// report none.
+	// Platform is empty unless the node has reported it. Disks, which try no binary, report none.
 	Platform string
 	IsActive bool
 	// IsSelected is set if the operator has selected the node for a trial.

@@ -47,9 +47,6 @@ type News struct {
 	HasUnheardRelays bool
 	// LacksBasis reports the basis ID of a delta that the base has tried and failed to apply.
 	LacksBasis func(manifest.FileID) bool
-
-	// hasBasisReport reports a base of release 0.3.0 or later, which takes a refused increment together with its version.
-	hasBasisReport bool
 }
 
 // Review is the result of [Station.ReviewDeltas].
@@ -64,7 +61,6 @@ type Review struct {
 // ReviewDeltas replaces the versions whose deltas are unusable, and lists what should no longer travel.
 // Calls must not overlap.
 func (s *Station) ReviewDeltas(ctx context.Context, news News) Review {
-	news.hasBasisReport = s.options.GetBasisReport().IsKnown
 	hasLostVersions := s.restoreOlderVersions(ctx)
 	review := s.replaceUnusable(ctx, news)
 	review.HasWorkLeft = review.HasWorkLeft || hasLostVersions || news.IsCatchingUp || news.HasUnheardRelays && len(review.Expired) > 0

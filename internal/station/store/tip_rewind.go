@@ -29,7 +29,7 @@ func (news News) isRefusedForSpace(src *source) bool {
 // awaitsVersion reports whether the base will take the refused increment src together with a pending version, for
 // which the relays have room. The caller holds s.mutex.
 func (s *Station) awaitsVersion(src *source, news News) bool {
-	if !news.hasBasisReport || !news.isRefusedForSpace(src) {
+	if !news.isRefusedForSpace(src) {
 		return false
 	}
 	version := s.findNextVersion(src)
