@@ -14,7 +14,7 @@ import (
 )
 
 // applyStandingPatterns gives each station its patterns, and requests the known matches by ID, which
-// also reaches the nodes of a release without patterns. It returns those matches. The caller holds
+// also reaches the relays, which cannot read patterns. It returns those matches. The caller holds
 // requestMutex.
 func (s *Service) applyStandingPatterns() (custody.IDSet, error) {
 	patterns, err := s.listSelectors()

@@ -58,7 +58,7 @@ func (s *Scheduler) getCurrentClaims(station fleet.NodeID, now fleet.Time) *cust
 }
 
 // expectsAssignments reports whether the station of a file would divide it among smaller relays. It does not if it is
-// silent, runs a release without claims, or has lost the store that accepted the file and has not split it since.
+// silent, has published no claims, or has lost the store that accepted the file and has not split it since.
 func (s *Scheduler) expectsAssignments(id manifest.FileID, now fleet.Time) bool {
 	claims := s.getCurrentClaims(id.Station, now)
 	_, isRestored := s.ledger.FindRestoreAfter(id.Station, id.Epoch)

@@ -61,7 +61,7 @@ func (i *instrument) writeFiles(ctx context.Context, fileCount int) error {
 		}
 		removeWhen := workload.SelectOne(random, []string{rules.RemoveNever, rules.RemoveNever, rules.RemoveAccepted, rules.RemoveDelivered})
 		file := drawContent(random, i.newFile(removeWhen, "instrument", number))
-		if random.IntN(10) == 0 && !i.station.runsRelease.Load() { // the release deletes open files
+		if random.IntN(10) == 0 {
 			file.SizeBytes, file.IsWrittenInPlace = random.IntN(256<<10), true
 			file = t.recordCreation(file)
 			grown = append(grown, source{current: file})
@@ -69,7 +69,7 @@ func (i *instrument) writeFiles(ctx context.Context, fileCount int) error {
 		} else if err := i.writeWholeFile(ctx, random, file); err != nil {
 			return err
 		}
-		if len(i.existing) > 0 && random.IntN(10) == 0 && !i.station.runsRelease.Load() {
+		if len(i.existing) > 0 && random.IntN(10) == 0 {
 			if file := workload.SelectOne(random, i.existing).current; file.RemoveWhen == rules.RemoveNever {
 				t.requestResend(ctx, file)
 			}
@@ -84,7 +84,6 @@ func (i *instrument) writeWholeFile(ctx context.Context, random *rand.Rand, file
 	const pageBytes = 4096 // A reader can see a part of a larger write.
 	var replaced source
 	switch draw := random.IntN(8); {
-	case i.station.runsRelease.Load(): // the release misses some new versions
 	case draw < 2 && len(i.existing) > 0:
 		replaced = takeRecent(random, &i.existing)
 		file = replaced.drawNextVersion(random)

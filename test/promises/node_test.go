@@ -199,11 +199,9 @@ func (n *node) recordListing(ctx context.Context) error {
 	status, statusErr := n.getStatus(ctx)
 	result := n.runCommand(ctx, "files", "--json")
 	lines, decodeErr := decodeLines[rules.FileLine](result.stdout)
-	if !listing.RunsRelease {
-		partsResult := n.runCommand(ctx, "files", "--json", "--state", rules.StatePartial)
-		parts, partsErr := decodeLines[rules.FileLine](partsResult.stdout)
-		listing.Parts, decodeErr = parts, errors.Join(decodeErr, partsResult.err, partsErr)
-	}
+	partsResult := n.runCommand(ctx, "files", "--json", "--state", rules.StatePartial)
+	parts, partsErr := decodeLines[rules.FileLine](partsResult.stdout)
+	listing.Parts, decodeErr = parts, errors.Join(decodeErr, partsResult.err, partsErr)
 	if err := errors.Join(statusErr, result.err, decodeErr, n.emptyInbox(), n.trial.uplink.collectFiles()); err != nil {
 		return err
 	}

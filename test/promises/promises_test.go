@@ -15,7 +15,7 @@ var (
 	firstSeed     = flag.Uint64("seed", 1, "seed of the first trial")
 	trialCount    = flag.Uint64("trials", 2, "number of trials, with consecutive seeds; -parallel limits how many run at once")
 	fileCount     = flag.Int("files", 1200, "files offered in each trial")
-	releaseBinary = flag.String("release-binary", "", "absolute path of a released binary on which the fleet starts, to be upgraded under load")
+	releaseBinary = flag.String("release-binary", "", "absolute path of release 0.4.0, on which the fleet starts, to be upgraded under load")
 	roundCount    = flag.Int("rounds", 1, "times that each kind of fault strikes each node in a trial")
 )
 

@@ -34,11 +34,7 @@ func (n *node) sendFiles(ctx context.Context, clientName string, fileCount int) 
 		for range newCount {
 			next := source{current: drawContent(random, n.newFile(clientName, clientName, createdCount))}
 			switch draw := random.IntN(8); {
-			case len(accepted) == 0 || t.base.runsRelease.Load(): // the release runs the hook for versions in any order
-			case draw <= 2 && n.runsRelease.Load(): // the release mishandles some repeats and restored versions
-				replaced := takeRecent(random, &accepted).current
-				next = source{drawContent(random, replaced), replaced}
-				next.current.Version++
+			case len(accepted) == 0:
 			case draw == 0:
 				batch = append(batch, takeRecent(random, &accepted))
 			case draw <= 2:
@@ -56,9 +52,6 @@ func (n *node) sendFiles(ctx context.Context, clientName string, fileCount int) 
 			files = append(files, offered.current)
 		}
 		options := rules.SendOptions{Priority: workload.SelectOne(random, []int{0, 1, 1, 2}), LossTolerance: random.IntN(4)}
-		if n.runsRelease.Load() { // the release ignores the loss tolerance of a repeat
-			options.LossTolerance = defaultLossTolerance
-		}
 		ids, err := n.sendBatch(ctx, options, t.getPath("sources", n.label, clientName), files)
 		if err != nil {
 			return err

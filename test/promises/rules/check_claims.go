@@ -83,7 +83,7 @@ func (c *checker) recordExposure(station *nodeState) {
 			pending = append(pending, id)
 		}
 	}
-	if len(pending) > 0 && !station.listing.RunsRelease {
+	if len(pending) > 0 {
 		c.exposures = append(c.exposures, exposure{station.listing, pending})
 	}
 }

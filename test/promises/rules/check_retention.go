@@ -63,9 +63,7 @@ func (c *checker) checkSources(e ListingEvent, station *nodeState, lines map[str
 			if isUnreplaced && !c.hasStationLostStore(id.file) {
 				id.unreplacedIndex = e.StartIndex
 			}
-			if !e.RunsRelease { // which also counts the base's pieces
-				c.checkStatedProtection(id, line)
-			}
+			c.checkStatedProtection(id, line)
 		}
 	}
 }

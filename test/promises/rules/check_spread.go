@@ -9,7 +9,7 @@ import (
 // No listing names a delta's predecessors, so every pending version of the path and every part counts as one.
 func (c *checker) recordSpread(station *nodeState, id *idState, line FileLine) {
 	// Only a count of 0 exposed files shows that the base guarantees the basis.
-	if line.State != StateAccepted || station.listing.ExposedFiles > 0 || station.listing.RunsRelease {
+	if line.State != StateAccepted || station.listing.ExposedFiles > 0 {
 		return
 	}
 	payloads := slices.Clone(station.listing.Parts)
