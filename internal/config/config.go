@@ -48,8 +48,8 @@ type Config struct {
 	DeliveryHook        []string `toml:"delivery_hook" comment:"Base: program and arguments to run after each delivery."`
 	DeliveryHookTimeout Duration `toml:"delivery_hook_timeout" comment:"Base: a delivery hook that runs longer is killed and retried."`
 	// DeliveryHookConcurrency is not written if it is 0, which selects 1, because release 0.4.0 refuses the key.
-	DeliveryHookConcurrency int `toml:"delivery_hook_concurrency,omitempty" comment:"Base: how many files the delivery hook gets at once."`
-	GrowingUploadInterval Duration `toml:"growing_upload_interval,omitempty" comment:"Base: how often the delivery hook gets each growing file that has changed."`
+	DeliveryHookConcurrency int      `toml:"delivery_hook_concurrency,omitempty" comment:"Base: how many files the delivery hook gets at once."`
+	GrowingUploadInterval   Duration `toml:"growing_upload_interval,omitempty" comment:"Base: how often the delivery hook gets each growing file that has changed."`
 	// GroupListen is not written if it is empty, because release 0.4.0 refuses the key.
 	GroupListen string `toml:"group_listen,omitempty" comment:"Base: HOST:PORT on which a member of a base group accepts the other members."`
 
