@@ -98,5 +98,5 @@ saved 10 and 18% in two pairs of runs. It needs a ballast that depends on the ru
 - **Two weeks of `regional` still need about 20,000 CPU s,** extrapolated from the quarter, and over 8 GB. Plans take half of the time and gossip a fifth, and no function has over 5%. Both follow the copies: each byte is sent 15 times,
   and a chunk has about 50 holders, whose holdings are 78% of that fleet's records. A carrier gets them for all chunks of a station, although it holds a few. A comparison by chunk, or fewer spare copies, is the next step.
 - **A third of the records are still known or obsolete.** A vehicle sends what it has about a station before that station's acks arrive, and callers of one gateway forward the same hints to each other.
-- **A vehicle forgets acks only if one run lasts six hours.** Otherwise it keeps at most those of the whole fleet, as before.
+- **A vehicle keeps every ack that it has had,** so at most those of the whole fleet. The figures above are from a version that forgot them, which [stranded the acks of a chain](operator-check-of-a-large-fleet.md).
 - **A large fleet with contested relays** has nearly the old gossip around them.

@@ -102,7 +102,8 @@ func (l *Ledger) selectThirdReports(reports []*Record, a *author, peer *Summary)
 
 // PruneHints makes a relay or a station of a large fleet forget the hints about the stations that it neither serves nor
 // carries, and the old reports of the nodes that concern none of those and that it has not met recently. A peer sends
-// them again when they are needed. A vehicle also forgets the acks of those stations. It acts at most every six hours.
+// them again when they are needed. It acts at most every six hours. Acks stay: the relay that handed over a file
+// may have no other source of its ack, and does not offer that file again.
 func (l *Ledger) PruneHints(now fleet.Time) {
 	if !l.IsLargeFleet() || len(l.listOwnStations()) == 0 || max(now-l.prunedAt, l.prunedAt-now) < pruneIntervalSeconds {
 		return
@@ -134,30 +135,6 @@ func (l *Ledger) PruneHints(now fleet.Time) {
 		if !isKept {
 			l.removeAuthor(a)
 		}
-	}
-	if l.self.hasRole(fleet.RoleRelay) && !l.self.isGateway() {
-		l.pruneAcks(isNeeded)
-	}
-}
-
-// pruneAcks forgets the acks of the stations that a vehicle has needed neither now nor at the previous call, unless they
-// have changed since. Its store has had that time to remove their files.
-func (l *Ledger) pruneAcks(isNeeded map[fleet.NodeID]bool) {
-	var forgotten IDSet
-	unneeded := l.delivered.ListStations()
-	unneeded = slices.DeleteFunc(unneeded, func(station fleet.NodeID) bool { return isNeeded[station] })
-	for _, station := range unneeded {
-		if acks := l.unneededAcks.getRanges(station); acks.isIdentical(l.delivered.getRanges(station)) {
-			forgotten.stations = append(forgotten.stations, acks)
-		}
-	}
-	if !forgotten.IsEmpty() {
-		l.delivered = growingSet{IDSet: l.delivered.Subtract(forgotten)}
-		l.removeFacts(func(record *Record) bool { return record.kind == KindAck && forgotten.getRanges(record.subject) != nil })
-	}
-	l.unneededAcks = IDSet{}
-	for _, station := range unneeded {
-		l.unneededAcks.stations = append(l.unneededAcks.stations, l.delivered.SelectStation(station).stations...)
 	}
 }
 

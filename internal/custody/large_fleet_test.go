@@ -182,27 +182,19 @@ func TestLedgerOfALargeFleetForgetsWhatNoLongerConcernsIt(t *testing.T) {
 	}
 }
 
-func TestVehicleForgetsTheAcksOfAStationThatItNoLongerCarriesAndGetsThemAgain(t *testing.T) {
+func TestFormerCarrierReturnsTheAckDaysLater(t *testing.T) {
 	f := buildLargeFleet(t, maxMediumFleetCount+1)
-	vehicle, own, carried := f.relays[0], manifest.FileID{Station: firstTestStationID}, manifest.FileID{Station: f.stations[1].self.id}
-	expired := manifest.FileID{Station: carried.Station, Epoch: 2}
-	holdChunks(vehicle, carried.Station, 1, onePiece)
-	f.base.Acknowledge(NewIDRange(carried, 2))
+	carrier, feeder, carried := f.relays[0], f.relays[1], manifest.FileID{Station: f.stations[1].self.id}
+	holdChunks(carrier, carried.Station, 1, onePiece)
+	runContact(t, feeder, carrier)
+	f.base.Acknowledge(NewIDRange(carried, ChunkSize))
 	runContact(t, f.gateway, f.base)
-	runContact(t, vehicle, f.gateway)
-	for step, isExpected := range []bool{true, false} {
-		vehicle.PruneHints(fleet.Time(step+1) * pruneIntervalSeconds)
-		f.gateway.PruneHints(fleet.Time(step+1) * pruneIntervalSeconds)
-		if vehicle.IsSettled(carried) != isExpected || (vehicle.CountUnsettlings() == 0) != isExpected {
-			t.Errorf("step %d: the file is settled: %t, after %d unsettlings, expected %t", step, vehicle.IsSettled(carried), vehicle.CountUnsettlings(), isExpected)
-		}
+	runContact(t, carrier, f.gateway)
+	for day := range fleet.Time(3) {
+		carrier.PruneHints((day + 1) * retentionSeconds)
 	}
-	if !vehicle.IsSettled(own) || !vehicle.IsSettled(expired) || !f.gateway.IsSettled(carried) {
-		t.Error("the vehicle has forgotten an ack of its own station or an expiry, or the gateway an ack")
-	}
-	vehicle.PublishHoldings(Chunk(carried), onePiece)
-	if runContact(t, vehicle, f.gateway); !vehicle.IsSettled(carried) {
-		t.Error("the vehicle does not get the ack again")
+	if runContact(t, feeder, carrier); !feeder.IsSettled(carried) {
+		t.Error("the station's relay does not get the ack from the relay that carried the file")
 	}
 }
 

@@ -52,9 +52,8 @@ type Ledger struct {
 	knownRoster    rosterState
 	// scopeRevision is positive, and increases when a contact may have come to concern another station.
 	scopeRevision uint64
-	// prunedAt is the time at which [Ledger.PruneHints] last acted, and unneededAcks has the acks that it may forget next.
-	prunedAt     fleet.Time
-	unneededAcks IDSet
+	// prunedAt is the time at which [Ledger.PruneHints] last acted.
+	prunedAt fleet.Time
 	// unsettledCount increases whenever files may have left [Ledger.Settled].
 	unsettledCount uint64
 

@@ -13,7 +13,7 @@ func (l *Ledger) Delivered() IDSet { return l.delivered.takeSnapshot() }
 // Settled returns the files that have an ack or an expiry.
 func (l *Ledger) Settled() IDSet { return l.settled.takeSnapshot() }
 
-// CountUnsettlings increases whenever files may have left [Ledger.Settled], because an expiry was purged or an ack was forgotten.
+// CountUnsettlings increases whenever files may have left [Ledger.Settled], because an expiry was purged.
 func (l *Ledger) CountUnsettlings() uint64 { return l.unsettledCount }
 
 // IsSettled reports whether id has an ack or an expiry.
