@@ -138,3 +138,20 @@ func TestFileThatChangedDuringTheLossOfTheStationStoreSupersedesItsCorrection(t 
 	r.station.RestartWith(func(settings *config.Config) { settings.Watches[0].Ignore = nil })
 	r.expectCorrection(r.readSource("day"))
 }
+
+func TestSendOfTheWatchedFileUndoesACorrectionOfALostStore(t *testing.T) {
+	r := newRoute(t)
+	correction := r.sendCorrection()
+	r.deliverAll()
+	r.station.ReplaceStationStore()
+	r.expectCorrection(correction)
+	for _, isDuplicate := range []bool{false, true} {
+		file, err := r.station.AcceptFile(t.Context(), api.Source{SourcePath: watchedDirectory + "day", Path: "day"}, api.SendOptions{Priority: "normal"}, nil)
+		r.requireNoError(err)
+		r.deliverAll()
+		r.expectAtBase(deliveredDirectory+"day", r.readSource("day"))
+		if file.Duplicate != isDuplicate {
+			t.Errorf("Duplicate is %t, expected %t", file.Duplicate, isDuplicate)
+		}
+	}
+}

@@ -164,6 +164,9 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 	if latest.IsInquiry || latest.IsUnfinished && !a.IsUnfinished || a.PrecedesRestore != nil && a.PrecedesRestore(latest.GetPosition()) {
 		return false, nil
 	}
+	if a.MayCorrect && latest.PredatesStore { // A correction from a lost store may have the path.
+		return false, nil
+	}
 
 	// Equal attributes prove nothing: cameras reuse names, and FAT timestamps step by 2 s.
 	if a.Info.Size() > maxSmallFileBytes {
