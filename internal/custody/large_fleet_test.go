@@ -184,10 +184,12 @@ func TestLedgerOfALargeFleetForgetsWhatNoLongerConcernsIt(t *testing.T) {
 
 func TestFormerCarrierReturnsTheAckDaysLater(t *testing.T) {
 	f := buildLargeFleet(t, maxMediumFleetCount+1)
-	carrier, feeder, carried := f.relays[0], f.relays[1], manifest.FileID{Station: f.stations[1].self.id}
+	carrier, feeder, carried := f.relays[0], f.relays[1], manifest.FileID{Station: f.stations[1].self.id, Sequence: 1}
 	holdChunks(carrier, carried.Station, 1, onePiece)
-	runContact(t, feeder, carrier)
-	f.base.Acknowledge(NewIDRange(carried, ChunkSize))
+	if runContact(t, feeder, carrier); feeder.IsSettled(carried) {
+		t.Fatal("the file is settled before its ack")
+	}
+	f.base.Acknowledge(NewIDRange(manifest.FileID{Station: carried.Station}, ChunkSize))
 	runContact(t, f.gateway, f.base)
 	runContact(t, carrier, f.gateway)
 	for day := range fleet.Time(3) {
