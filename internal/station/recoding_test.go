@@ -3,6 +3,7 @@ package station_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -68,29 +69,36 @@ func TestLightPhotoIsSentAgainAfterTheBaseIsRolledBack(t *testing.T) {
 		state.Ledger.Publish(health)
 		state.Ledger.Publish(&profile)
 	})
-	r.acceptImprovablePhoto("a.jpg")
-	roletest.WaitUntil(t, "the photo is recoded", func() bool {
-		status := r.station.Monitor.GetStatus()
-		return status.SavedBytes > status.PendingBytes/16
-	})
+	names := []string{"a.jpg", "b.jpg", "b.jpg", "b.jpg"}
+	for index, name := range names {
+		savedBytes := r.station.Monitor.GetStatus().SavedBytes
+		photo := append(slices.Clone(getImprovablePhoto()), make([]byte, len(names)-index)...) // A shorter version is no delta.
+		r.station.RemoveTree(watchedDirectory + name)
+		r.writeSource(name, 0, photo)
+		r.settleFiles()
+		roletest.WaitUntil(t, name+" is recoded", func() bool { return r.station.Monitor.GetStatus().SavedBytes-savedBytes > int64(len(photo)/16) })
+	}
 	r.relays[0].Visit(r.station)
 	r.tellStation(func(state *node.State) { state.Ledger.Publish(&custody.Health{SoftwareVersion: "0.4.0"}) })
 	r.getStationService().ReviewDeltas(t.Context())
 	if expired := r.station.QueryFiles(api.FileQuery{State: fleet.FileExpired}); len(expired) != 0 {
-		t.Fatalf("expired files = %+v, expected none before the copy is on relays", expired)
+		t.Fatalf("expired files = %+v, expected none before the copies are on relays", expired)
 	}
 	for _, relay := range r.relays {
 		relay.Visit(r.station)
 	}
 	r.getStationService().ReviewDeltas(t.Context())
-	if files := r.station.QueryFiles(api.FileQuery{}); len(files) != 2 || files[0].State != fleet.FileExpired || files[1].SavedBytes != 0 {
-		t.Fatalf("files = %+v, expected the expired original and a copy without recoding", files)
+	files := r.station.QueryFiles(api.FileQuery{})
+	copies := slices.DeleteFunc(slices.Clone(files), func(file api.File) bool { return file.State == fleet.FileExpired })
+	if len(files) != 8 || len(copies) != 4 || slices.ContainsFunc(copies, func(file api.File) bool { return file.SavedBytes != 0 }) {
+		t.Fatalf("files = %+v, expected 4 expired originals and 4 copies without recoding", files)
 	}
 	r.deliverAll()
 	r.settleFiles()
 	r.expectFinished("a.jpg")
-	if status := r.station.Monitor.GetStatus(); status.DeliveredFiles != 1 || status.PendingFiles != 0 {
-		t.Errorf("%d files are delivered and %d pending, expected 1 and 0", status.DeliveredFiles, status.PendingFiles)
+	r.expectFinished("b.jpg")
+	if status := r.station.Monitor.GetStatus(); status.DeliveredFiles != 4 || status.PendingFiles != 0 {
+		t.Errorf("%d files are delivered and %d pending, expected 4 and 0", status.DeliveredFiles, status.PendingFiles)
 	}
 }
 

@@ -91,9 +91,9 @@ func (c *checker) isAckedCarrier(id *idState) bool {
 }
 
 // wasAckedBy reports whether the present base listed the ack of id by the event at index. A station that has lost its store
-// may not have listed all members of a carrier.
+// may not have listed all members of a carrier, but it has logged them.
 func (c *checker) wasAckedBy(id *idState, index int) bool {
-	hasAllMembers := len(id.members) == 0 || id.members[0].file != nil && !c.hasStationLostStore(id.members[0].file)
+	hasAllMembers := len(id.members) == 0 || id.hasLoggedMembers || id.members[0].file != nil && !c.hasStationLostStore(id.members[0].file)
 	return hasAllMembers && id.wasAckedBetween(c.getNode(RoleBase).lossIndex, index)
 }
 

@@ -314,6 +314,7 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"improved payload loses a piece":        {[]Event{accepted, listMember("", improvementID), listCarrier(improvementID, 0), listRelay("r1"), delivered, released}, []Rule{rulePiece}},
 		"done without the ack of the bundle":    {[]Event{bundled, delivered, acked, ContactDoneEvent{late, "r1"}, listCarrier(bundleID, 0), released}, []Rule{ruleDone}},
 		"lost store has listed only one member": {[]Event{bundled, wiped, delivered, acked, ContactDoneEvent{late, "r1"}, listCarrier(bundleID, 0), released}, nil},
+		"lost store has logged every member":    {[]Event{bundled, offered, wiped, delivered, acked, ContactDoneEvent{late, "r1"}, listCarrier(bundleID, 0), released}, []Rule{ruleDone}},
 		"lost store has listed no member":       {[]Event{accepted, listCarrier(bundleID, 0), wiped, delivered, listCarrier(bundleID), bundleGivenUp}, nil},
 		"unlisted bundle loses a piece":         {[]Event{accepted, listCarrier(bundleID, 0), wiped, listCarrier(bundleID), delivered, bundleGivenUp}, []Rule{rulePiece}},
 

@@ -90,8 +90,8 @@ func formatFaultCount(role string, kind FaultKind) string {
 
 func formatRuleCount(rule Rule) string { return "rule applied: " + string(rule) }
 
-// CountConvergence is the key of the rule for a replaced relay in [Counts].
-var CountConvergence = formatRuleCount(ruleConvergence)
+// CountConvergence and CountResend are the keys in [Counts] of the rules for a replaced relay and for a requested file.
+var CountConvergence, CountResend = formatRuleCount(ruleConvergence), formatRuleCount(ruleResend)
 
 // AddCounts adds the figures of another trial.
 func (c Counts) AddCounts(other Counts) {
