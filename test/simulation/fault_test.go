@@ -129,7 +129,7 @@ func (m *machine) corruptPayload() {
 	if m.Role == fleet.RoleBase {
 		m.killProcess()
 	}
-	if paths := m.listStoredFiles("*.pack", "*.spool", "*.parity", "*.part", "*.encoded"); len(paths) > 0 && !m.hasCommittedSource(paths) {
+	if paths := m.listStoredFiles("*.pack", "*.spool", "*.parity", "*.part", "*.encoded"); len(paths) > 0 {
 		path := workload.SelectOne(m.trial.random, paths)
 		m.flipByte(path)
 		m.recordFault(rules.FaultEvent{Kind: rules.FaultCorrupt, FlippedBytes: 1, FlippedPaths: []string{path}, ExceedsParity: slices.Contains(m.damagedPaths, path)})

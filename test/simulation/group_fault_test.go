@@ -1,16 +1,12 @@
 package simulation
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io/fs"
 	"slices"
-	"strings"
 	"time"
 
 	"courier/internal/api"
-	"courier/internal/storage/vfs"
 	"courier/test/promises/workload"
 )
 
@@ -89,16 +85,6 @@ func (g *baseGroup) cutPower() {
 			m.process.kill()
 		}
 	}
-}
-
-// hasCommittedSource reports whether a command may deliver one of paths, which is then as far as a file in the output.
-func (m *machine) hasCommittedSource(paths []string) (hasSource bool) {
-	walkFiles(m.disk, "/archive/group/content", func(path string, _ fs.FileInfo) {
-		if marker, err := vfs.ReadFile(m.disk, path); err == nil && strings.HasSuffix(path, ".marker") {
-			hasSource = hasSource || slices.ContainsFunc(paths, func(path string) bool { return bytes.Contains(marker, []byte(path)) })
-		}
-	})
-	return hasSource
 }
 
 // takeImage keeps what a power loss would leave of the running member.

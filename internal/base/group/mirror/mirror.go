@@ -327,7 +327,9 @@ func (m *Mirror) applyCommand(ctx context.Context, committed group.Command) erro
 		operations, err = m.layout.decodeOperations(c.body)
 	} else if c.kind == commandSegment {
 		if err = m.prepareSegment(ctx, c, index); err == nil && operations == nil {
-			operations, err = m.readOperations(c)
+			if operations, err = m.readOperations(c); err == nil {
+				err = m.verifyStagedFiles(ctx, c.id, operations)
+			}
 		}
 	}
 	if err != nil {

@@ -35,6 +35,8 @@ type segment struct {
 	sources map[serial]string
 	// isStaged reports that the marker is durable, or that none is needed. hasStagedFiles precedes it.
 	isReceived, hasStagedFiles, isStaged atomic.Bool
+	// wasStagedEarlier reports that the staged files are those of an earlier run.
+	wasStagedEarlier atomic.Bool
 }
 
 // contentTable lists the complete files of the content directory.
@@ -206,6 +208,7 @@ func (m *Mirror) loadContents() error {
 		}), sources)
 		s.isReceived.Store(isMarked)
 		s.isStaged.Store(isMarked)
+		s.wasStagedEarlier.Store(isMarked)
 	}
 	if err := m.fs.SyncDirectory(m.layout.getContentDirectory()); err != nil { // A killed process may not have synced a marker.
 		return err

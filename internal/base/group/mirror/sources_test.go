@@ -1,6 +1,8 @@
 package mirror_test
 
 import (
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -30,6 +32,38 @@ func TestLeaderGetsItsOwnFileAfterAPowerLoss(t *testing.T) {
 				requireSuccess(t, stageFile(expected, path, []byte("samples")))
 			}
 			w.compareFiles(expected)
+		})
+	}
+}
+
+// The power fails between the commit and the rename. The flipped byte changes neither the size nor the time.
+func TestMemberDeliversNoFileThatWasDamagedWhileItWasOff(t *testing.T) {
+	const source, path = "/work/staging/1", "/work/output/file"
+	for _, sizeBytes := range []int{7, blobBytes} {
+		t.Run(fmt.Sprint(sizeBytes), func(t *testing.T) {
+			t.Parallel()
+			content := make([]byte, sizeBytes)
+			for count := range int64(32) {
+				w, expected := newWorld(t), newDisk(t)
+				requireSuccess(t, stageFile(w.fs, source, content), stageFile(expected, path, content))
+				w.fs.DescribeRename(source, vfs.RenameDescription{SHA256: sha256.Sum256(content)})
+				lastIndex := w.getLastIndex()
+				w.leader.operationsUntilPowerLoss.Store(1 + count)
+				_ = w.fs.RenameNoReplace(source, path) // The log says whether it is committed.
+				w.leader.cutPower(nil)
+				w.leader.operationsUntilPowerLoss.Store(0)
+				if _, err := w.leader.disk.Stat(source); err != nil || w.getLastIndex() == lastIndex {
+					continue
+				}
+				requireSuccess(t, changeFile(w.leader.disk, source, func(file vfs.File, _ int64) error {
+					_, err := file.WriteAt([]byte{1}, 0)
+					return errors.Join(err, w.leader.disk.Chtimes(source, modTime))
+				}))
+				w.leader.start()
+				w.compareFiles(expected)
+				return
+			}
+			t.Fatal("no power loss came between the commit and the rename")
 		})
 	}
 }
