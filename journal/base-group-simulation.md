@@ -53,7 +53,7 @@ A seed takes another course after any change of the code, so the causes are from
 | | **New:** a member may lack a file that its own hook has removed within 45 s before the end of its term. The others keep it if the same member leads again, because nothing says that it was archived. |
 | | **New:** the pieces that the base has listed are forgotten at each term, because staging is on one member. |
 | | **New:** `growing/` is judged only while its member leads. After a power loss it is torn until the member has applied its log again. |
-| | **New:** no byte flips in staging while a command may deliver a file from there. The member would deliver the flipped byte into its own tree, as it would have from `group/content`. |
+| | A tolerance for flipped bytes in staging [hid a fault](bugs/review-of-changed-checks.md), and is gone. |
 
 A disk is lost only when every member has caught up, and a restored image starts while the others are reachable. Those are the limits of the promise. A pause holds a member's packets and disk, but not its timers.
 

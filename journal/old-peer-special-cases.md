@@ -11,7 +11,7 @@ expected most of the 160 lines to go. Few did: an old station behind a relay of 
 | Commands sent a filtered request to an endpoint of its own | A daemon of 0.2.0, which ignored the filter. |
 | A station kept a refused increment only for a base with a basis report | A base of 0.2.0. |
 | Two messages that asked for an upgrade from 0.3.0 | The warning `peer_outdated` names such a node. |
-| The known bug [A5](bugs/A5-added-hook.md), and the unit of 0.2.0 in the endurance test | A relay of 0.2.0. |
+| The unit of 0.2.0 in the endurance test | A node of 0.2.0. |
 | The promise check spared a released node three rules, and parts of the workload such as open files, repeats and resends | The bugs of 0.1.0. Six upgrades from 0.4.0 (`-seed 600 -trials 6`) pass without that. |
 
 ## Kept

@@ -27,6 +27,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | When | ID | Test | Journal |
 | --- | --- | --- | --- |
 | An abandoned growing file | A6 | `TestAbandonedGrowingFileHasASecondCopy` | [A6-inquiry-leaves-no-copy](A6-inquiry-leaves-no-copy.md) |
+| Only a relay of 0.2.0 | A5 | `TestStationKeepsItsCopyIfOnlyAcksFollowAnAddedHook` | [A5-added-hook](A5-added-hook.md) |
 
 ## A file never arrives
 
