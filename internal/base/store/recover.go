@@ -35,6 +35,7 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	intents := map[manifest.FileID]intent{}
+	mayHaveTornRenames := vfs.MayHaveTornRenames(s.fs, s.layout.GetJournalPath()) // before anything writes the journal
 	journal, recovery, err := recordlog.Open(s.fs, s.layout.GetJournalPath(), journalFormat, func(_ int64, record []byte) error {
 		return s.replayRecord(record, intents)
 	})
@@ -42,6 +43,11 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	s.journal = journal
+	if mayHaveTornRenames {
+		if err := s.repairTornRenames(intents); err != nil {
+			return err
+		}
+	}
 	if err := cmp.Or(s.replayGroupIntents(intents), s.probeHolePunching()); err != nil {
 		return err
 	}
