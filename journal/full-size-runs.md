@@ -94,3 +94,96 @@ The second run had neither. Its upload was unfinished when the contacts ended, s
 second copies of the files that were not yet archived. It lists only 100 violations, in order of time, and those of the end were the only ones among them.
 
 Not run: the count and limit loads with a group, and a power cut at their peak.
+
+# Second series
+
+## Questions
+
+5. *Bytes.* Does the rate of 50 GB hold for the whole reference day, with new content?
+6. *Count and limit with a group,* with a power cut at the peak. Each ran again after the changes that it prompted.
+7. Does the emulated `byte_p99` approach the simulator's at a lower speed?
+
+Each figure is one run. Processors differ by up to a factor of two between machines and between clusters.
+
+## Bytes again
+
+| attempt | contacts | result |
+| --- | --- | --- |
+| 8a06dfbd, 400 GB, seed 301 | six of 4 s | 13 GB in 684 s, or 19 MB/s; stopped |
+| a19f9bcd | the same | 12 GB in 420 s, or 29 MB/s; stopped |
+| a19f9bcd | three of 36 s | 41 GB in 820 s, or 50 MB/s; stopped, because the day needed 8,000 s |
+| 4f37821d, 100 GB, seed 302 | three of 36 s | **all in 2,051 s, 1.29 times the limit of 1,590 s** |
+
+- **The first was the harness's fault as much as the product's.** A station timed its links by the scenario's clock and its coders by the machine's, took 50 MB/s for 170 kB/s, and recoded each file before it
+  accepted it. Parity passes then left it one coder. The station's backlog was empty while its disk read 3 GB for second copies in every 30 s.
+- **I then changed the load.** A contact of 4 s moves 40 MB of a shared disk, a thirtieth of the shortest real one, so nearly every piece of a large file is cut. Each cut piece is replaced by parity, which reads
+  the whole file: the station read 2.2 bytes and wrote 1.5 for each byte. Contacts of 36 s carry up to 1.8 GB. **The short contacts stay at 2.1 times the limit,** and I did not run them after the later changes.
+- Cut contacts lingered for 30 to 80 s at the base, behind the fsync of staged pieces. They now [free their reservations first](early-expansion.md). The rate did not change with that.
+- **The limit was right for the wrong reason.** I had taken the cap for one budget of reads and writes. `dd` showed 122 MB/s of writes beside 124 of reads. But the harness reads each delivered file from the base's
+  disk to verify it, so the base reads each byte twice, which gives the same 1,590 s. Without a consumer the limit would be half that. This also explains part of the 158 GB above.
+- One further attempt is void: relays of the previous run were still up, and the new base took itself for a restored one.
+
+| 100 GB, compressed 1.63 times | |
+| --- | --- |
+| accepted bytes: half, 90%, last in s | 729, 1,614, 1,811 |
+| delivered bytes | 987, 1,835, 2,051 |
+| machines done carrying | 1,752, 2,028, 2,088 |
+| delivery to ack: typical, slowest 1% in s | 15, 22 |
+| station: computing, disk, sending, waiting for a peer | 30%, 6%, 49%, 11% |
+| base: computing, disk, sending, waiting for a peer, waiting for work | 11%, 7%, 51%, 16%, 11% |
+| relays waiting for work | 88% |
+| disk bytes: station, base | 216 GB, 313 GB |
+| peak RSS: station, relay, base in MB | [304](memory-budget.md#the-peak-on-real-content), 82, 536 |
+
+Up to 90%, the base's reads were at the cap whenever the harness was reading. The last file has 4 GB and was accepted at 90% of the run. No contact carries all of it, so parity replaced its cut pieces, and the
+station read 16 GB while only that file was pending. Sending a cut data piece again would cost a sixteenth of a pass. It is not built, because with contacts shorter than a piece every relay would get the start of the same one.
+**The whole day has still not run.** It needs about 8,000 s.
+
+## Count with a group
+
+A day and a half of a million files a day, seed 31, three members, 19 machines. The simulator gives a `byte_p50` of 4.8 and a `byte_p99` of 17.6 scenario hours.
+
+| | 8a06dfbd | 4f37821d |
+| --- | --- | --- |
+| speed | 400 | 400 |
+| delivered of 1,493,045 | 1,140,661 | all |
+| delivered bytes: half, 90%, last in s | 388, never | 275, 425, 547 |
+| `byte_p50`, `byte_p99` in scenario hours | 22.1, never | 12.3, 20.5 |
+| link bytes from stations, between relays, and for control, in GB | 111, 276, 54 | 93, 313, 25 |
+| contacts that ended unfinished | 72% | 51% |
+| field machines: computing, other CPU, disk, waiting for a peer | 44%, 8%, 14%, 23% | 35%, 10%, 18%, 18% |
+| leader: computing, disk | 34%, 35% | 32%, 37% |
+| peak RSS: station, relay, base in MB | 242, 239, 661 | 230, 147, 539 |
+
+In the first run the group delivered 2,500 files a second, and the gateways queued. [The group's commits](base-group-throughput.md), [the base's barrier](base-small-files.md) and
+[the gossip's scope](gossip-in-a-large-fleet.md) all changed before the second.
+
+## Limit with a group
+
+A million files of 2 kB within a minute, from 500 stations through 16 gateways. The ramp of 30 MB files reaches 400 MB/s ten seconds before the burst's end, or ten after it at speed 300.
+
+| commit | speed | load | single base | three members |
+| --- | --- | --- | --- | --- |
+| 8a06dfbd | 300 | burst and ramp | 81% in 210 s | 61% in 210 s |
+| 54990644 | 300 | | 154 s | |
+| 27e32709 | 300 | | 143 s | 96% in 210 s, with a power cut |
+| 19a75f7f | 1 | | **110 s** | **131 s, with a power cut** |
+| 19a75f7f | 1 | burst alone | **70 s** | **80 s** |
+
+**The speed had distorted this load too.** A station closes a bundle every second of its clock, which was every 50 ms, so the base spent its time on manifests of about 11 files. The load now runs in real time. The code, the seed and the
+machines also changed in that step.
+
+| at 19a75f7f | burst alone: single, group | with the ramp: single, group |
+| --- | --- | --- |
+| offer to delivery, typical in s | 9, 12 | 21, 27 |
+| the same, slowest 1% | 20, 31 | 69, 103 |
+| delivery to ack, typical in s | 0.3, 0.6 | 0.4, 1.0 |
+| the same, slowest 1% | 3.7, 4.3 | 5.3, 12.0 |
+| single base: computing, other CPU, disk, sending | 48%, 9%, 20%, 2% | 22%, 17%, 23%, 32% |
+| peak RSS of a station and a gateway in MB | 129, 73 | 212, 110 |
+
+All stations finished within a second of each other, so there is no tail: the base is the limit. It shares its 8 cores with the tunnel and with the harness, which reads and removes each file.
+
+A new leader served 1.7 s after the power cut. No file was lost or repeated at the two other members. **`merge-parts` reported one violation in both runs with a cut:** only 852,848 of the 1,001,333 files appeared in the tree of the member that
+returned after 15 s. Its log says that the others had released that content. They keep a tenth of their disks for an absent member, which was 0.8 GB or two seconds of this load, and the harness had taken the files from their trees.
+The promises list that limit, but I did not check it file by file. A run with larger disks would.

@@ -43,3 +43,18 @@ content that was accepted and has left once. Each row adds one change, in one ru
 - **Acceptance as a member of the [turns](turns.md)** was not built. It would occupy the only slot, and first copies would wait too.
 
 The disk's limit is about 45. It is 98% busy, with 27 seeks and 7 flushes a second, many of them for the ledger's flush at the start of each contact. A parity piece that replaces a lost one still reads the whole file.
+
+## The peak on real content
+
+On separate machines a station peaked at 330 MB. I suspected huge pages, because the peak had 35 MiB more of them. A sample of the runtime's counters every 50 ms showed two other causes.
+
+| cause | change | peak RSS in MB, one run each |
+| --- | --- | --- |
+| | none | 314 to 330 |
+| Above a live heap of 173 MiB, the soft limit gave up and rose by 50 MiB in one step. | The limit is continuous, and recycled buffers yield first. | 304, with about 280 outside one second |
+| A coder that has seen every format holds 30 MiB, and the budget counted 24. | It counts 30, of 152 MiB. | not run on that load |
+
+Spans also take a quarter more than they count, because a buffer of 4 MiB and a few bytes is rounded up to 5.
+
+**Later copies now also wait while an acceptance lacks memory for a coder.** Before, only a busy disk suspended them, and an acceptance with one coder never keeps the disk busy. I made this change together with
+[the clock's](full-size-runs.md#bytes-again), and did not measure it alone.
