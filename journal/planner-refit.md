@@ -58,6 +58,32 @@ which is the old ranking. I did not find a stable form.
 - **A better calibrated forecast routes better.** It did not, and I did not fit the planner again for it.
 - **Protection and urgent files waste the station's windows.** On three fleets they take 5 to 6% and 1.3% of its bytes. Almost no protection gained 1.0% ± 1.1, and no urgent files 1.7% ± 1.1.
 
+## The median without inputs
+The fit [lengthened the median](where-the-tail-goes.md#the-targets) of fleets with several hand-offs by up to 31%. I reverted groups of `relayParameters` in commit 5d1ac0ce, on seeds 41 and 42 of
+`mine-funnel`, `dispatched-handoffs` and `chain`. All figures are the simulator's, against 0.4.0.
+
+| reverted, on 6 fleets | `byte_p99` | median | worst median |
+| --- | --- | --- | --- |
+| nothing | -1.1% ± 3.5 | +12.8% ± 4.0 | +31% |
+| the three queue parameters | -2.1% ± 2.8 | +12.8% ± 4.1 | +33% |
+| the three other trusts | -1.6% ± 2.0 | +13.3% ± 4.0 | +32% |
+| `horizonExponent`, from 1.4 to 0.85 | -2.0% ± 2.4 | +8.3% ± 3.8 | +26% |
+| `upstreamTrust`, from 0.05 to 0.2 | -1.6% ± 1.4 | +4.5% ± 1.4 | +9% |
+| **the last two** | -0.1% ± 1.0 | +0.4% ± 1.0 | +3% |
+| all | -0.9% ± 0.5 | -1.0% ± 0.6 | 0% |
+
+I chose the pair from the single reverts, and it was the only candidate that ran on the unused seeds 61 and 62.
+
+| fleets | the fit: `byte_p99`; median | with the pair reverted |
+| --- | --- | --- |
+| 36 mixed | -1.6% ± 0.9; +0.7% ± 0.7, at worst +15% | -1.0% ± 0.6; -1.0% ± 0.4, at worst +2% |
+| the same with stays | -14.8% ± 1.8; -17.6% ± 2.2 | -14.8% ± 1.8; -19.5% ± 1.8 |
+| 16 with a plan | -5.2% ± 2.2; +2.2% ± 1.6 | -4.9% ± 2.1; -0.3% ± 0.8 |
+
+The revert is in use. Against the fit, it shortens the median by 1.6% ± 0.5 and changes the tail by +0.7% ± 0.8. The cost is in the fleets with hand-offs: `mine-funnel` keeps 1 to 3 points of its tail's
+gain of 11%, and `dispatched-handoffs` 62 keeps 3 of 17. The worst tail is `late-acks` 62 in both builds, at +9% and +11%. On these seeds, stays are just short of their target of -15% in both builds.
+Trips, wrong plans, links, the sustained load and the gateway presets were not measured again.
+
 ## What stands in the way
 Information. The planner is on a plateau for every forecast that I tried, the true one included. Booking whole paths gained 3 to 4 points with a timetable in a prototype, and is
 the one structure that I did not try again. The fit merged small files to units, so bundles took no part in it.

@@ -115,4 +115,4 @@ misses the deadline at half of its load in both builds, and is left out.
 - **All together.** Trips and the station's link add 2 points to stays. The prototype's -27% had foreseen breakdowns and free gossip between all nodes.
 - **The median without inputs.** It is 3 to 31% longer on the fleets with several hand-offs: `mine-funnel`, `dispatched-handoffs` and `chain`. The cause is the refit's `relayParameters` (cee750d0). With the
   earlier ones, seed 41 of the first two has the median and the tail of 0.4.0 again, so `mine-funnel` also loses the 10% that its tail had gained. The earlier `stationParameters` do not restore the median.
-  I kept the refit, because three fleets do not decide that trade. The next step is that comparison on all 36, one parameter at a time, beginning with `horizonExponent` and `upstreamTrust`.
+  A [later comparison](planner-refit.md#the-median-without-inputs) on 36 fleets restored `horizonExponent` and `upstreamTrust`, which removed the regression.

@@ -43,13 +43,13 @@ var (
 		selfTrust:          0.85,
 		peerTrust:          0.33,
 		holderTrust:        0.87,
-		upstreamTrust:      0.05,
+		upstreamTrust:      0.2,
 		directQueueRatio:   2.2,
 		indirectQueueRatio: 55,
 		peerQueueWeight:    0.19,
 		ageExponent:        2.5,
 		saturationHours:    75,
-		horizonExponent:    1.4,
+		horizonExponent:    0.85,
 		fullDiskPrice:      0.021,
 	}
 )
