@@ -199,13 +199,16 @@ func (m *Mirror) loadContents() error {
 		if err != nil {
 			return err
 		}
+		// A segment says that its blobs are complete. One that a power loss has kept without a blob was never confirmed, and
+		// must go before that blob is fetched again, because a crash can leave a part of it.
+		if !isMarked && slices.ContainsFunc(operations, func(o *operation) bool { return o.hasBlob() && paths[o.content.String()+blobSuffix] == "" }) {
+			continue
+		}
 		isKept[fileName], isKept[id.String()+markerSuffix] = true, isMarked
 		for _, o := range operations {
 			isKept[o.content.String()+blobSuffix], isKept[o.content.String()+stagedSuffix] = true, isMarked
 		}
-		s := m.addSegment(id, int64(len(encoded)), slices.DeleteFunc(operations, func(o *operation) bool {
-			return !isMarked && o.hasBlob() && paths[o.content.String()+blobSuffix] == ""
-		}), sources)
+		s := m.addSegment(id, int64(len(encoded)), operations, sources)
 		s.isReceived.Store(isMarked)
 		s.isStaged.Store(isMarked)
 		s.wasStagedEarlier.Store(isMarked)
@@ -218,7 +221,7 @@ func (m *Mirror) loadContents() error {
 			err = cmp.Or(err, vfs.RemoveIfExists(m.fs, paths[fileName]))
 		}
 	}
-	return err
+	return cmp.Or(err, m.fs.SyncDirectory(m.layout.getContentDirectory())) // No removed segment or blob may return.
 }
 
 // listContents creates the content directories, and returns the paths of their files by name.

@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"courier/internal/storage/vfs"
@@ -66,4 +68,37 @@ func TestMemberDeliversNoFileThatWasDamagedWhileItWasOff(t *testing.T) {
 			t.Fatal("no power loss came between the commit and the rename")
 		})
 	}
+}
+
+// A segment and its blob share one sync of their directory, so the first power loss can keep the segment alone. The second
+// interrupts the repeated fetch of the blob, and keeps its name.
+func TestMemberDeliversNoBlobWhoseFetchWasInterrupted(t *testing.T) {
+	const source, path, contentDirectory = "/work/staging/1", "/work/output/file", "/work/group/content"
+	w, expected, content := newWorld(t), newDisk(t), make([]byte, blobBytes)
+	follower := w.machines[2]
+	follower.cutPower(nil)
+	requireSuccess(t, stageFile(w.fs, source, content), stageFile(expected, path, content))
+	w.fs.DescribeRename(source, vfs.RenameDescription{SHA256: sha256.Sum256(content)})
+	requireSuccess(t, w.fs.RenameNoReplace(source, path))
+	cutPowerBefore := func(lastOp vfs.Op, suffix string) {
+		follower.beforeMutation = func(r *run, op vfs.Op, path string) {
+			if op == lastOp && strings.HasSuffix(path, suffix) {
+				r.isKilled.Store(true)
+			}
+		}
+		follower.start()
+		waitUntil(t, "the follower changes a file with the suffix "+suffix, follower.run.Load().isKilled.Load)
+		requireSuccess(t, follower.disk.SyncDirectory(contentDirectory))
+		follower.cutPower(nil)
+		follower.beforeMutation = nil
+	}
+	cutPowerBefore(vfs.OpLink, ".staged")
+	walkFiles(follower.disk, contentDirectory, func(path string, _ fs.FileInfo) {
+		if strings.HasSuffix(path, ".blob") {
+			requireSuccess(t, follower.disk.Remove(path))
+		}
+	})
+	cutPowerBefore(vfs.OpWrite, ".blob")
+	follower.start()
+	w.compareFiles(expected)
 }
