@@ -207,7 +207,9 @@ func (r *replicaRun) flush() (group.Status, error) {
 		}
 	}
 	// Until it has got that far in this run, a crash may have left a part of a later command in the directories.
-	r.isSource = r.isSource || status.Leader != 0 && status.HasCurrentCommit && progress.IsCurrent
+	// A leader's log has every committed command, and its first commit may need a follower that waits for its files.
+	hasEveryCommand := status.Leader != 0 && status.HasCurrentCommit || status.Leader == r.id && progress.DurableIndex >= status.LastCommandIndex
+	r.isSource = r.isSource || hasEveryCommand && progress.IsCurrent
 	err = r.updateTerm(status, progress)
 	r.publishView(view{Status: status, term: r.term, isSource: r.isSource})
 	for _, message := range output.Messages {
