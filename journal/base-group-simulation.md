@@ -81,6 +81,22 @@ The first two of those fixes could not be replayed, because the seeds take anoth
 A mutant whose leader applies its entries before their commit is caught at seed 51, and one whose empty member votes at seed 470 (`test/promises/mutate.py --only group-early-ack --only group-empty-voter`). The first shows as members with different
 files, and the second as a group that never catches up. Both seeds pass without the mutation.
 
+## The sweep at 85e29a8b
+
+Four of the first 10,486 histories from seed 3000000 on failed. The seeds replay only at that commit.
+
+| Seed | Wrong | Cause | State |
+| --- | --- | --- | --- |
+| 3001742 | the product | A follower delivered an empty file. A power loss kept a segment without its blob, and a second one kept the name of the blob whose fetch it had interrupted. The next start trusted every blob of a segment. | Fixed: a start removes an unmarked segment that lacks a blob, and syncs the directory. The seed passes with the same two power losses. Without that sync it still fails; no unit test covers the sync. |
+| 3005777 | the product | A deadlock. A follower behind the leader's log confirms no entry before it has copied the files. A restarted member supplies them only after a commit in the current term, which needed one of two such followers. | **Open**, see below. |
+| 3005521 | the checker | The uplink of member-1 had taken the file of command 85, so that member may lack its link in `versions/`. Command 168 reverted the path to the same bytes and time, and a copy kept the inode at member-2. `identifyUnchangedFiles` then attributed both of its names to command 168, which no uplink had taken. | **Open.** The checker must identify a delivery by inode and path. |
+| 3009729 | their limits differ | A full disk ended the fetch of a segment after one of its blobs, and a copy overtook the command. That blob expires after 10 minutes or in the next term, and the checker allows 10 s. 124357 may have the same cause. | **Open.** A copy could expire the unused blobs that precede it. |
+
+The deadlock needs a leader that has restarted, and no majority without a follower that must copy: for example, one member is dead and another returns after 16 to 32 MiB of log.
+A leader whose checkpoint covers every command in its log now supplies its files at once. That does not help 3005777, and a leader that loses its majority under load usually has a later command. It cannot
+tell whether a crash has left a part of that command in its directories, because the commit index is not synced. Two fixes were not tried: a follower that accepts the Raft snapshot before it has the files, and a durable
+bound on the commands that a member may have begun to apply. `TestScenarioRestartedLeaderWithUncommittedCommandSuppliesAMemberBehindItsLog` is expected to fail.
+
 ## What remains
 
 - No member checks its copy of the state against another's. A damaged index is repaired only once its member leads, and a copy can spread it.
