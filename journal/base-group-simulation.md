@@ -83,7 +83,7 @@ files, and the second as a group that never catches up. Both seeds pass without 
 
 ## The sweep at 85e29a8b
 
-Four of the first 10,486 histories from seed 3000000 on failed. The seeds replay only at that commit.
+Five of about 12,000 histories from seed 3000000 on failed. The seeds replay only at that commit.
 
 | Seed | Wrong | Cause | State |
 | --- | --- | --- | --- |
@@ -91,6 +91,7 @@ Four of the first 10,486 histories from seed 3000000 on failed. The seeds replay
 | 3005777 | the product | A deadlock. A follower behind the leader's log confirms no entry before it has copied the files. A restarted member supplies them only after a commit in the current term, which needed one of two such followers. | **Open**, see below. |
 | 3005521 | the checker | The uplink of member-1 had taken the file of command 85, so that member may lack its link in `versions/`. Command 168 reverted the path to the same bytes and time, and a copy kept the inode at member-2. `identifyUnchangedFiles` then attributed both of its names to command 168, which no uplink had taken. | **Open.** The checker must identify a delivery by inode and path. |
 | 3009729 | their limits differ | A full disk ended the fetch of a segment after one of its blobs, and a copy overtook the command. That blob expires after 10 minutes or in the next term, and the checker allows 10 s. 124357 may have the same cause. | **Open.** A copy could expire the unused blobs that precede it. |
+| 3012025 | the product | A link in `versions/` appeared twice, with the right bytes. Member-2 made it after its last checkpoint, crashed, and copied. The trace shows a removal during the first export and a placement after it. Probably the first source was member-0, whose uplink had taken the file, so `copyEntries` removed the name as taken, and the supplement fetched it again. | **Open.** `listDelivered` knows only staged deliveries, and no links. |
 
 The deadlock needs a leader that has restarted, and no majority without a follower that must copy: for example, one member is dead and another returns after 16 to 32 MiB of log.
 A leader whose checkpoint covers every command in its log now supplies its files at once. That does not help 3005777, and a leader that loses its majority under load usually has a later command. It cannot
