@@ -83,7 +83,8 @@ files, and the second as a group that never catches up. Both seeds pass without 
 
 ## The sweep at 85e29a8b
 
-Five of about 12,000 histories from seed 3000000 on failed. The seeds replay only at that commit.
+Of the seeds 3000000 to 3019999, 19,969 passed, nine failed, and 22 did not run after a panic. The seeds replay only at that commit. Four failures are **untraced**: 3015286 (a file with several IDs appeared three times),
+3016299 (a hook got the destination of another growing file), 3018307 (a member lacks a file in `versions/`) and 3018618 (a member lacks one in `growing/`). The other five follow.
 
 | Seed | Wrong | Cause | State |
 | --- | --- | --- | --- |

@@ -143,20 +143,22 @@ station read 16 GB while only that file was pending. Sending a cut data piece ag
 
 A day and a half of a million files a day, seed 31, three members, 19 machines. The simulator gives a `byte_p50` of 4.8 and a `byte_p99` of 17.6 scenario hours.
 
-| | 8a06dfbd | 4f37821d |
-| --- | --- | --- |
-| speed | 400 | 400 |
-| delivered of 1,493,045 | 1,140,661 | all |
-| delivered bytes: half, 90%, last in s | 388, never | 275, 425, 547 |
-| `byte_p50`, `byte_p99` in scenario hours | 22.1, never | 12.3, 20.5 |
-| link bytes from stations, between relays, and for control, in GB | 111, 276, 54 | 93, 313, 25 |
-| contacts that ended unfinished | 72% | 51% |
-| field machines: computing, other CPU, disk, waiting for a peer | 44%, 8%, 14%, 23% | 35%, 10%, 18%, 18% |
-| leader: computing, disk | 34%, 35% | 32%, 37% |
-| peak RSS: station, relay, base in MB | 242, 239, 661 | 230, 147, 539 |
+| | 8a06dfbd | 4f37821d | 19a75f7f |
+| --- | --- | --- | --- |
+| speed | 400 | 400 | 140 |
+| delivered of 1,493,045 | 1,140,661 | all | all |
+| delivered bytes: half, 90%, last in s | 388, never | 275, 425, 547 | 565, 951, 1,563 |
+| `byte_p50`, `byte_p99` in scenario hours | 22.1, never | 12.3, 20.5 | **4.8, 17.6** |
+| link bytes from stations, between relays, and for control, in GB | 111, 276, 54 | 93, 313, 25 | 71, 145, 6 |
+| contacts that ended unfinished | 72% | 51% | 11% |
+| field machines: computing, other CPU, disk, waiting for a peer | 44%, 8%, 14%, 23% | 35%, 10%, 18%, 18% | 12%, 7%, 11%, 31% |
+| leader: computing, disk | 34%, 35% | 32%, 37% | 13%, 26% |
+| peak RSS: station, relay, base in MB | 242, 239, 661 | 230, 147, 539 | **191, 95,** 383 |
 
 In the first run the group delivered 2,500 files a second, and the gateways queued. [The group's commits](base-group-throughput.md), [the base's barrier](base-small-files.md) and
-[the gossip's scope](gossip-in-a-large-fleet.md) all changed before the second.
+[the gossip's scope](gossip-in-a-large-fleet.md) all changed before the second. **At 140 times real time the latencies equal the simulator's,** so the gap at 400 was the machines' lack of time, as I had inferred. The code also changed between those two runs, so I
+cannot say whether the speed or the relays' new memory limit brought them under 128 MiB. The last machines were last because of their stations' timetables. Three days have not run with a group. This build still forgot old acks on vehicles, which
+[a later one keeps](operator-check-of-a-large-fleet.md).
 
 ## Limit with a group
 

@@ -100,3 +100,5 @@ saved 10 and 18% in two pairs of runs. It needs a ballast that depends on the ru
 - **A third of the records are still known or obsolete.** A vehicle sends what it has about a station before that station's acks arrive, and callers of one gateway forward the same hints to each other.
 - **A vehicle keeps every ack that it has had,** so at most those of the whole fleet. The figures above are from a version that forgot them, which [stranded the acks of a chain](operator-check-of-a-large-fleet.md).
 - **A large fleet with contested relays** has nearly the old gossip around them.
+
+The whole of `regional` then ran once, at 19a75f7f with seed 51, on an idle VM with 8 cores. Its two days of files took 1,224 s, 5,708 CPU s and 14.4 GB. That is twice what the quarter suggested, so two weeks would need about 40,000 CPU s.
