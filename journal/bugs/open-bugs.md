@@ -1,6 +1,6 @@
 # The test of each open bug
 
-A model compared the README's known issues with the tests. Each `Test` calls `knownbug.Expect`, and fails if `COURIER_SHOW_KNOWN_BUGS=1` is set.
+A model compared the [known issues](../../docs/known-issues.md) with the tests. Each `Test` calls `knownbug.Expect`, and fails if `COURIER_SHOW_KNOWN_BUGS=1` is set.
 Each other name is a case in `test/cases/expected_failures.txt`. An ID is that of the related fault of release 0.3.0.
 
 ## A file on relays is lost with its station
@@ -60,11 +60,10 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | When | ID | Test | Journal |
 | --- | --- | --- | --- |
 | An older lost version is sent again | C12 | `TestRepairOfAnOlderVersionLeavesTheNewestInPlace` | [C12-lost-version-grown-source](C12-lost-version-grown-source.md) |
-| Both ends were restored: a revert | H8 | `TestInquiryIsNoDuplicateIfTheAckOfAForgottenVersionIsLost`, `content/revert_of_released_station_is_dropped` | [H8-revert-taken-for-duplicate](H8-revert-taken-for-duplicate.md) |
+| Both ends were restored: a revert | H8 | `TestInquiryIsNoDuplicateIfTheAckOfAForgottenVersionIsLost` | [H8-revert-taken-for-duplicate](H8-revert-taken-for-duplicate.md) |
 | A station returns to an earlier store | H10 | `TestVersionOfAReturnedStoreTakesThePathIfItsRunEndsUnordered`, `TestLateFileOfAnInterimStoreLeavesThePathToTheReturnedStore` | [returned-store-loses-path](returned-store-loses-path.md) |
 | A non-empty stub of a killed run |  | `TestNonEmptyStubOfAKilledRunBlocksNoVersion` | [stub-blocks-later-versions](stub-blocks-later-versions.md) |
 | A stub is newer than the backup |  | `TestStubThatIsNewerThanTheBackupBlocksNoVersion` | [restored-base-forgets-stubs](restored-base-forgets-stubs.md) |
-| A resend follows an expired directory | H2 | `uplink/resend_after_expired_directory_leaves_path_empty` | [resend-of-displaced-file](resend-of-displaced-file.md) |
 
 ## A file arrives twice, or a user's file is moved
 
@@ -92,7 +91,6 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 
 | When | ID | Test | Journal |
 | --- | --- | --- | --- |
-| Another station's relay |  | `custody/second_visit_of_other_relay_ends_catch_up` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
 | A revoked key of a node that never dials | F7 | `TestStationThatIsDialedLearnsOfARelaysRefusal` | [F7-recover-with-revoked-key](F7-recover-with-revoked-key.md) |
 | Uploads of 0.2.0 | I6 | `TestFileThatLeftBeforeTwoUpgradesMayBeUploaded`, `upgrade/recover_reports_uploads_lost_after_two_upgrades` | [I6-verify-false-changes](I6-verify-false-changes.md) |
 
@@ -141,7 +139,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | `backup` refuses a new base | I2 | `TestBackupAcceptsANewBaseWhoseStoreDiskWasFull` | [backup-incomplete-history](backup-incomplete-history.md) |
 | A relay has the wrong reason | L5 | `TestRelayIsFullForOneLargeFileAmongSmallOnes` | [E8-F10-L5-open-fleet-limits](E8-F10-L5-open-fleet-limits.md) |
 
-## Cases whose names state their bugs
+## Tests and cases whose names state their bugs
 
 | Test | Journal |
 | --- | --- |
@@ -155,6 +153,15 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | `upgrade/restored_station_runs_obsolete_removal_of_pending_push` | [restored-station-runs-obsolete-removal-of-pending-push](restored-station-runs-obsolete-removal-of-pending-push.md) |
 | `upgrade/returned_relay_refuses_settings_before_their_program` | [returned-relay-refuses-settings-before-their-program](returned-relay-refuses-settings-before-their-program.md) |
 | `upgrade/small_file_during_replacement_drops_second_copies` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
+| `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor`, `TestFileThatWaitsForTheAckOfALostCopyAsksForAConfirmation`, `TestScenarioStationKeepsItsAcksOnADiskThatRefusesOverwrites` | [import-finds-after-review](import-finds-after-review.md) |
+| `TestRestoredBaseAddsAReturnedRequestToItsOwn` | [relay-drops-request-of-lost-base](relay-drops-request-of-lost-base.md) |
+| `TestBaseRecognizesItsRecordAfterManyFailedStarts` | [restart-loop-makes-base-hold-files](restart-loop-makes-base-hold-files.md) |
+| `TestUnloadedFileSurvivesACrashOfTheBase` | [field-test-bundles-and-contacts](../field-test-bundles-and-contacts.md) |
+| `TestWildcardAuthorityCoversEveryPort`, `TestFirstMarkerLeavesWhenASecondSetReplacesAMember` | [archive-trial](../archive-trial.md) |
+| `TestUsedUpBudgetRefillsAtAStationThatIsMostlySwitchedOff`, `links/released_station_on_link_gives_relays_nothing`, `links/unanswered_peer_address_exceeds_link_budget` | [metered-links-as-an-operator](metered-links-as-an-operator.md) |
+| `TestScenarioRestartedLeaderWithUncommittedCommandSuppliesAMemberBehindItsLog` | [base-group-simulation](../base-group-simulation.md) |
+| `custody/archival_waits_behind_relay_of_other_station`, `custody/push_result_waits_behind_relay_of_other_station`, `custody/request_waits_behind_relay_of_other_station`, `custody/reassigned_relay_of_large_fleet_brings_no_ack` | [operator-check-of-a-large-fleet](../operator-check-of-a-large-fleet.md) |
+| `recovery/unplugged_disk_without_journal_loses_rename` | [operator-check-of-small-and-large-files](../operator-check-of-small-and-large-files.md) |
 
 ## Without a test that fails
 
