@@ -21,6 +21,9 @@ spool segments, chunks, spans and passes. Each had a limit of its own, and those
 **The price.** A station has at most four coders, and one while parity passes run. A half-full station compresses at once, and took that burst in 46 s instead of 15. A smaller coder is the next gain: 10 of its
 24 MiB are samples as `int64`, and 6 are copies of a JPEG scan. Passes also claim 84 MiB on flash, where they need a quarter.
 
+**Idle coders once kept their memory until the next maintenance call.** A parity pass within that second got 28 of its 32 MiB and became two passes, with 22 reads instead of 18. That needed four coders at once in the
+acceptance before it, so `TestParityCache` failed in 18 of 30 runs with 32 threads, and in none with 1 or 4. An account that would get less than it asks for now first frees the idle coders.
+
 The version table's cache and the blocks of sources that are still being written are outside the budget. With 60 contacts at once on an overloaded VM, a station reached 257 MiB, after which the limit's share of
 garbage went from 20 to 10%.
 

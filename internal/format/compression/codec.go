@@ -70,6 +70,11 @@ func newCodec(memory Memory, maxCoderCount int) *Codec {
 		memory: memory, coderSlots: concurrency.NewSemaphore(coderCount), chunkSlots: concurrency.NewSemaphore(minChunkCount + chunksPerCoder*coderCount),
 	}
 	pool.coderReturned.L = &pool.mutex
+	memory.coders.SetIdleReleaser(func() {
+		pool.mutex.Lock()
+		defer pool.mutex.Unlock()
+		pool.releaseIdleCoders()
+	})
 	return &Codec{coderPool: pool}
 }
 
@@ -97,10 +102,15 @@ func (codec *Codec) Maintain() {
 	defer codec.mutex.Unlock()
 	codec.idleCallCount++
 	if codec.idleCallCount >= maxIdleCallCount || codec.memory.coders.ShouldShrink() {
-		codec.memory.coders.Release(int64(len(codec.idleCoders)) * coderBytes)
-		codec.idleCoders = nil
-		codec.coderReturned.Broadcast()
+		codec.releaseIdleCoders()
 	}
+}
+
+// releaseIdleCoders requires pool.mutex.
+func (pool *coderPool) releaseIdleCoders() {
+	pool.memory.coders.Release(int64(len(pool.idleCoders)) * coderBytes)
+	pool.idleCoders = nil
+	pool.coderReturned.Broadcast()
 }
 
 // useCoder waits for a coder and calls operation with it.

@@ -138,3 +138,23 @@ func TestBoundedCodecGivesUpCodersAndKeepsWorking(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleCodersDoNotReduceTheGrantOfAnEarlierAccount(t *testing.T) {
+	const budgetBytes = 152 << 20
+	budget := buffer.NewBudget(budgetBytes)
+	contacts := budget.OpenAccount(0, budgetBytes)
+	codec := NewBoundedCodec(OpenMemory(budget, budgetBytes))
+	requireCoderCount := func(grantBytes int64, expectedCount int) {
+		t.Helper()
+		sizeBytes, err := contacts.AcquireUpTo(t.Context(), 1, grantBytes)
+		if sizeBytes != grantBytes || err != nil || len(codec.idleCoders) != expectedCount {
+			t.Fatalf("AcquireUpTo(1, %d) = %d, %v, leaving %d idle coders; expected all bytes and %d coders", grantBytes, sizeBytes, err, len(codec.idleCoders), expectedCount)
+		}
+		contacts.Release(sizeBytes)
+	}
+	if err := codec.useCoder(func(*chunkCoder) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	requireCoderCount(budgetBytes-coderBytes, 1)
+	requireCoderCount(budgetBytes-coderBytes+1, 0)
+}

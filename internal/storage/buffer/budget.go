@@ -33,6 +33,7 @@ type Account struct {
 	usedBytes, claimedBytes int64
 	claimedAt               time.Time
 	waiters                 []*waiter // oldest first
+	releaseIdleMemory       func()
 }
 
 type waiter struct {
@@ -51,6 +52,32 @@ func (b *Budget) OpenAccount(floorBytes, maxBytes int64) *Account {
 
 // GetMaxBytes returns the most that a holds, unless a single acquisition is larger.
 func (a *Account) GetMaxBytes() int64 { return a.maxBytes }
+
+// SetIdleReleaser names a function that releases memory which a keeps only for reuse. [Account.AcquireUpTo] of an earlier
+// account calls it, without a lock, before it accepts less than its maximum or waits.
+func (a *Account) SetIdleReleaser(releaseIdleMemory func()) {
+	if a == nil {
+		return
+	}
+	a.budget.mutex.Lock()
+	defer a.budget.mutex.Unlock()
+	a.releaseIdleMemory = releaseIdleMemory
+}
+
+// listIdleReleasers returns those of the later accounts, if their memory keeps a from adding sizeBytes.
+func (a *Account) listIdleReleasers(sizeBytes int64) (releasers []func()) {
+	a.budget.mutex.Lock()
+	defer a.budget.mutex.Unlock()
+	if a.countFreeBytes(time.Now()) >= min(sizeBytes, a.maxBytes-a.usedBytes) {
+		return nil
+	}
+	for _, later := range a.budget.accounts[slices.Index(a.budget.accounts, a)+1:] {
+		if later.releaseIdleMemory != nil {
+			releasers = append(releasers, later.releaseIdleMemory)
+		}
+	}
+	return releasers
+}
 
 // countFreeBytes returns how much a may add, which is negative if it should shrink. It requires budget.mutex.
 func (a *Account) countFreeBytes(now time.Time) int64 {
@@ -94,6 +121,9 @@ func (a *Account) AcquireUpTo(ctx context.Context, minBytes, maxBytes int64) (si
 	}
 	if a == nil {
 		return maxBytes, nil
+	}
+	for _, releaseIdleMemory := range a.listIdleReleasers(maxBytes) {
+		releaseIdleMemory()
 	}
 	w := &waiter{minBytes, maxBytes, make(chan int64, 1)}
 	a.budget.mutex.Lock()
