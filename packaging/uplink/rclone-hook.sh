@@ -1,5 +1,5 @@
 #!/bin/sh
-# A delivery hook that uploads each delivered file with rclone 1.57 or later. docs/base.md shows its configuration.
+# A delivery hook that uploads each delivered file with rclone 1.57 or later. docs/hook.md shows its configuration.
 #
 # Usage: rclone-hook.sh copy|move REMOTE
 #   The newest version of a file goes to REMOTE/files/STATION/PATH, and every other version to

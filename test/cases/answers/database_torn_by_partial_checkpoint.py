@@ -2,7 +2,7 @@
 """A logger inserts rows into a watched, indexed SQLite database in WAL mode, with passive checkpoints, while a query is open.
 Uses the harness of test/cases/answers.
 
-Expected (K8, docs/station.md): an accepted version of a database has no part of a transaction.
+Expected (K8, docs/watch.md): an accepted version of a database has no part of a transaction.
 Got: a checkpoint that a reader limits skips the pages that have later frames. Its counters are equal, so the torn file is delivered.
 CONTROL=1: no query is open.
 """

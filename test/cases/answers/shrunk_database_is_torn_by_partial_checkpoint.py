@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An open SQLite database with auto_vacuum must arrive intact after a partial checkpoint. Uses the harness of test/cases/answers.
 
-Promise (docs/station.md#sqlite-databases): the copy of a database that a program has open for writing has only whole transactions.
+Promise (docs/watch.md#sqlite-databases): the copy of a database that a program has open for writing has only whole transactions.
 Steps: in WAL mode, a logger inserts rows, a query starts, the logger deletes old rows, and a passive checkpoint runs. Then `send`.
 Got: `send` refuses the database as still changing for as long as its last checkpoint is partial.
 A copy that takes the skipped pages from the log must include those beyond the size of the database at the newest commit. A

@@ -1,4 +1,4 @@
-"""Promise (docs/station.md#sqlite-databases): a copy of a database has only whole transactions, and fails no commit of its writer.
+"""Promise (docs/watch.md#sqlite-databases): a copy of a database has only whole transactions, and fails no commit of its writer.
 
 Trigger: `send` runs while a writer with no busy timeout moves amounts between rows and logs each transfer, in each journal and locking mode.
 CONTROL=1 lets the writer close the database first.

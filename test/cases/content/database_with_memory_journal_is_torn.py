@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An open SQLite database with journal_mode=MEMORY is accepted inside a transaction.
 
-Promise (docs/station.md#sqlite-databases): the copy of a database that a program has open for writing contains only whole
+Promise (docs/watch.md#sqlite-databases): the copy of a database that a program has open for writing contains only whole
 transactions, also with `send`.
 Steps, without a fault: a transaction updates more pages than SQLite's default cache of 2 MB holds, and `send` runs before its commit.
 Got: `send` succeeds, and the base delivers a finished database with a part of a transaction that is then rolled back.

@@ -1,4 +1,4 @@
-"""Promise (docs/station.md#sqlite-databases): a copy of a database has every transaction up to some commit, and no other.
+"""Promise (docs/watch.md#sqlite-databases): a copy of a database has every transaction up to some commit, and no other.
 
 Trigger: `send` runs while a writer switches two distant rows between two values, so that a page changes and changes back
 between the station's two reads of it. CONTROL=1 lets the writer close the database first.

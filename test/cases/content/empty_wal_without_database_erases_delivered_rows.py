@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An empty log replaces the delivered one although the next version of its database is refused.
 
-Promise (B4; docs/station.md#sqlite-databases): no corrupt file is exposed, and only an obsolete log is emptied.
+Promise (B4; docs/watch.md#sqlite-databases): no corrupt file is exposed, and only an obsolete log is emptied.
 Trigger: a database and its log are delivered. The logger writes more and closes it, and the station has no room for it.
 CONTROL=1 gives the station enough quota.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A watched SQLite database is delivered malformed after a checkpoint has failed on a full disk. Nothing crashes.
 
-Promise (docs/station.md#sqlite-databases): the copy of a database that a program has open for writing contains only whole
+Promise (docs/watch.md#sqlite-databases): the copy of a database that a program has open for writing contains only whole
 transactions. The exceptions require a crash or an unknown writer.
 Steps: after a complete checkpoint, the instrument's disk fills during the next one. The logger keeps the database open.
 Got: checkCheckpoint takes a copied count of 0 for a recovery, although every restart of the log resets that count.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The contact that brings the request for a second copy first drops that copy, to store an increment of a growing file.
 
-Promise (K28, docs/base.md#second-copy, docs/station.md#growing-files): copies are dropped only to make room for a new file or for
+Promise (K28, docs/base.md#second-copy, docs/watch.md#growing-files): copies are dropped only to make room for a new file or for
 `min_free_space`. An increment accepts no file, and a station that is over half full sends none.
 Steps: the uplink is down, and copies of three files of 3 MB fill a quota of 10 MB. A watched file has grown to 4 MB and is still
 being written. The base loses its output disk, the operator runs `recover`, and a relay takes the request to the station.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`send` refuses an intact, idle SQLite database because of a partial checkpoint that never happened.
 
-Promise (docs/station.md#sqlite-databases): `send` fails only if a query has made the last checkpoint copy a part of a transaction.
+Promise (docs/watch.md#sqlite-databases): `send` fails only if a query has made the last checkpoint copy a part of a transaction.
 Steps: a logger sets a flag, inserts rows and clears the flag. It is killed and reopens the database. No checkpoint has run, so
 the database file is unchanged.
 Got: every `send` fails with "the last SQLite checkpoint has copied only a part of a transaction". Release 0.3.0 accepts the file.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The base keeps an obsolete log beside a newer database while the logger keeps writing.
 
-Promise (B4; docs/station.md#sqlite-databases): SQLite does not apply an obsolete log at the base.
+Promise (B4; docs/watch.md#sqlite-databases): SQLite does not apply an obsolete log at the base.
 Trigger, without a fault: after a checkpoint the database settles and is sent, while its restarted log keeps changing.
 CONTROL=1 lets the log settle too.
 """

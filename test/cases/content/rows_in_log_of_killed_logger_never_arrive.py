@@ -1,4 +1,4 @@
-"""Promise (docs/station.md#sqlite-databases): a delivered database is one file with every commit, and remove_when deletes no commit.
+"""Promise (docs/watch.md#sqlite-databases): a delivered database is one file with every commit, and remove_when deletes no commit.
 
 Trigger: a logger commits only to the write-ahead log after its first version, and is killed. The base then asks for the file again.
 CONTROL=1 lets the logger close the database.

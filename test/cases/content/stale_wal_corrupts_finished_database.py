@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A write-ahead log that SQLite has deleted at the station stays beside the finished database at the base, and corrupts it.
 
-Promise (B4, K8; docs/station.md#sqlite-databases): no corrupt file is exposed, and a database has only whole transactions.
+Promise (B4, K8; docs/watch.md#sqlite-databases): no corrupt file is exposed, and a database has only whole transactions.
 Steps, without a fault: a logger writes a watched database in WAL mode, pauses for settle_time, writes more rows and closes it.
 Got: the output tree has the final log.db and the earlier log.db-wal. The first program that opens log.db replays that log over it.
 CONTROL=1 adds the sidecar files to `ignore`.

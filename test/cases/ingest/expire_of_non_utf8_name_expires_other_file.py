@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two files have Windows-1251 names with brackets. The operator expires one by its exact path. Uses node_harness.
 
-Expected (docs/base.md): expire reads the exact name of a known file as that name, never as a glob.
+Expected (docs/cli.md): expire reads the exact name of a known file as that name, never as a glob.
 Got: both are expired. The escaped name is still matched as a glob, in which all invalid UTF-8 bytes are equal.
 
 CONTROL=1 uses parentheses.

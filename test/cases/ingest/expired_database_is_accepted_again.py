@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An expired version of an unchanged, watched SQLite database is accepted again. Uses the harness of test/cases/ingest.
 
-Promise (docs/station.md, help: expire): an expiry gives up a file, and a watch accepts it again only if it changes.
+Promise (docs/watch.md, help: expire): an expiry gives up a file, and a watch accepts it again only if it changes.
 Steps: a query limits a checkpoint of a watched database, which then stays open and idle. It is accepted, and the operator expires it.
 Got: after max_delay the station accepts the same content under a new ID.
 Cause: watch.task.acceptContent compares the version, which has pages from the log, with the bytes of the source. They differ, so it

@@ -1,4 +1,4 @@
-"""Promise (P1, P5, docs/station.md#remove-sources): an accepted file survives a power cut, and its newest version has the path.
+"""Promise (P1, P5, docs/watch.md#remove-sources): an accepted file survives a power cut, and its newest version has the path.
 
 Trigger: the watched directory is on its own disk, with remove_when = "accepted" and a settle_time below the kernel's writeback
 delay of 30 s. The instrument does not fsync. The station loses power within one journal commit (5 s) after it has removed the source.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An intact, idle SQLite database is never accepted, raises no warning, and is read again at every scan. Uses the harness of test/cases/ingest.
 
-Promise (docs/station.md): the station accepts a file that stays unchanged for settle_time. The limit of 32 MiB is for an incomplete checkpoint.
+Promise (docs/watch.md): the station accepts a file that stays unchanged for settle_time. The limit of 32 MiB is for an incomplete checkpoint.
 Steps: a logger adds 36 MB to the log of a database in WAL mode, and is killed before any checkpoint. A program opens the database and only reads.
 Got: the database stays `changing` for as long as it is open, and the station reads tens of MB per scan.
 Cause: SQLite's recovery sets the count of attempted frames to all frames, although it has copied none. readCheckpointPatch takes that

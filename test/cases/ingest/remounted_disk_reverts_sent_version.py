@@ -3,7 +3,7 @@
 
 Steps: a disk is mounted at media/card in the watch media, and its file is delivered. A correction is sent under the same path.
 The disk is unmounted, its mount point is removed, as udisks and autofs do, and it is mounted again. The script needs root.
-Expected: the file has kept its times and inode, so it does not undo the `send` (docs/station.md#watch-a-directory).
+Expected: the file has kept its times and inode, so it does not undo the `send` (docs/watch.md).
 Got: the old file is delivered a second time and takes the path.
 CONTROL=1 keeps the mount point.
 """

@@ -4,7 +4,7 @@
 Steps: a watched file is accepted, and a correction of its path is sent from another directory. The station is killed
 before its next scan, which is when it saves the watch state, and is started again.
 
-Expected: the correction keeps the path (C23, B8, docs/station.md#watch-a-directory).
+Expected: the correction keeps the path (C23, B8, docs/watch.md).
 Got: the watched file is accepted a second time as the newest version, and the correction moves to versions/.
 TRIGGER=delete: the station stops normally and its watch-*.log, which the docs call a cache, is deleted.
 TRIGGER=new-store: both versions are delivered, and the station gets an empty store by the runbook.

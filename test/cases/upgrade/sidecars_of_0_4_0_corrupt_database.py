@@ -1,4 +1,4 @@
-"""Promise (docs/station.md#sqlite-databases): no sidecar undoes a delivered database, not even one that release 0.4.0 has delivered.
+"""Promise (docs/watch.md#sqlite-databases): no sidecar undoes a delivered database, not even one that release 0.4.0 has delivered.
 
 Trigger: a station of 0.4.0 delivers three open databases with their logs, and is upgraded. One is then checkpointed and stays open, one
 is only sent with `send`, and one outgrows the quota. CONTROL=1 delivers no log.

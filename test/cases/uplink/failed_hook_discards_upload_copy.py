@@ -2,7 +2,7 @@
 """A shell hook runs an uploader that takes its file away. That uploader gets SIGKILL once, as from the OOM killer,
 so the shell exits with status 137. Uses node_harness.
 
-Expected (K21, K28, docs/base.md "A run that deletes its file and is then killed is repeated with that copy"): the file is uploaded.
+Expected (K21, K28, docs/hook.md "A run that deletes its file and is then killed is repeated with that copy"): the file is uploaded.
 Got: the base deletes its upload copy, which is its only one, and never uploads the file.
 
 CONTROL=1 starts the uploader with exec, so that the base sees the signal.

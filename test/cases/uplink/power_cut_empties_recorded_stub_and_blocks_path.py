@@ -1,4 +1,4 @@
-"""Promise (P5, docs/base.md#upload-with-a-delivery-hook): a hook may leave a stub, and a new version then takes the path.
+"""Promise (P5, docs/hook.md): a hook may leave a stub, and a new version then takes the path.
 
 Trigger: the hook succeeds and leaves a stub, and the base records both. The base then loses power before the kernel's writeback
 of the stub (about 30 s). CONTROL=1 kills the base without a power cut. It needs root.

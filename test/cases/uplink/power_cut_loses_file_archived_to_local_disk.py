@@ -1,4 +1,4 @@
-"""Promise (docs/base.md): rclone-hook.sh works with any rclone remote, `move` deletes the base's copy only after the upload, and the
+"""Promise (docs/hook.md): rclone-hook.sh works with any rclone remote, `move` deletes the base's copy only after the upload, and the
 station keeps its second copy until the file is archived. Crashes lose no delivered file.
 
 Trigger: the remote is a local ext4 disk, and the base loses power before the kernel's writeback of the upload (about 30 s).

@@ -1,4 +1,4 @@
-"""Promise (docs/base.md): the rclone hook makes an upload to a local disk durable before it exits with 0.
+"""Promise (docs/hook.md): the rclone hook makes an upload to a local disk durable before it exits with 0.
 
 Trigger: the disk is behind a `union`, `combine` or `crypt` remote, and loses power before the kernel's writeback.
 CONTROL=1 syncs the disk first. It needs root and rclone.

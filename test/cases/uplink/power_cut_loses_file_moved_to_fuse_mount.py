@@ -1,4 +1,4 @@
-"""Promise (docs/base.md): the rclone hook makes an upload to a local path durable before `move` deletes the base's copy.
+"""Promise (docs/hook.md): the rclone hook makes an upload to a local path durable before `move` deletes the base's copy.
 
 Trigger: the remote is a mergerfs mount, whose server gets no request for syncfs, and the power fails after the hook.
 CONTROL=1 syncs the disk below the mount first. It needs root, rclone and mergerfs.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A hook uploads its file and then deletes it, as docs/base.md permits. The base gets SIGTERM just before the upload ends.
+"""A hook uploads its file and then deletes it, as docs/hook.md permits. The base gets SIGTERM just before the upload ends.
 
 Expected (K28): the run is either killed and repeated, or succeeds and archives its file.
 Got: the hook continues while the watchdog lists the processes, deletes the file and exits 0. The base logs "context canceled",

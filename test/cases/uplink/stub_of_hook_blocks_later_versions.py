@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A hook uploads its file to COURIER_PATH and leaves a symbolic link or an empty stub, as docs/base.md permits. The station
+"""A hook uploads its file to COURIER_PATH and leaves a symbolic link or an empty stub, as docs/hook.md permits. The station
 then sends a new version. Uses node_harness.
 
 Expected (C23, K23): the new version takes its path and is uploaded as current.

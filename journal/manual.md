@@ -1,0 +1,32 @@
+# A shorter manual
+
+**Problem.** At ebd83c81 the README and `docs/*.md` had 38,700 words. Each fix had added its special case to a page, and a limit on words had
+then packed several into one sentence. One cell of the known issues named eight bugs, without a workaround for any.
+
+| Option | Result |
+| --- | --- |
+| Compress the sentences further | Rejected. That had caused the problem. |
+| Keep every rule, in plain sentences | Tried on the known issues, which grew from 1,938 to 2,159 words. |
+| **Keep what changes a user's decision or explains an output** | Chosen. Tuning constants stay beside their comments in the code, and stored formats in `docs/formats`. |
+
+A script looked up every name in backticks in the source, and found none that was outdated. The errors were in prose and in examples.
+
+## Rules that left the manual
+
+These still hold. They are too rare, or too close to the implementation, to help a user choose anything.
+
+| Area | Rule |
+| --- | --- |
+| watch | Files on FAT are compared after each start and once a day. Files on tmpfs are compared every `settle_time`, at up to 8 MiB/s. A slow share is read two files at a time. Waiting times survive restarts. |
+| watch | Files beyond the first 32,768 wait in the order of their paths, and no day from the oldest of them on is `complete`. A file that loses over half its size counts as deleted, and neither makes a day `incomplete` if another watched file has its content. |
+| watch | A file undoes a later `send` of its path once its content, time or inode changes, or it returns after a scan has missed it. After a loss of the store, only other content does. |
+| growing files | Increments can be as rare as one in 50 minutes while acks stay away. A file has no name in `growing/` if that path would be too long. |
+| SQLite | The station also refuses a database if new parts are overwritten during each of four copies. It sends no increments of one with a write-ahead log. |
+| bundles | After a new key, no bundle closes until 5 s after the first contact starts. A station that has lost its store lists each bundle as `source-lost` until it is settled. |
+| disk space | A member takes about 700 bytes beside its payload. The forecast counts until bulk files are refused if the last week had any. On a disk with birth times it includes the new watched files that stay there. |
+| days | A write before 01:00 belongs to both days. A report that is dated in the future, or from before a restore, closes no day. |
+| requests | If a replaced base returns, its own requests are open again. Up to 64 patterns for expired files can be open. An expiry of a resend ends its request, and the resend stays as the second copy. |
+| second copies | A station without the base's statement keeps every copy. One that has lost its store sends its unarchived watched files again. |
+| hook | After 8 failures in a row, retries pause for up to a minute, and they get at most half of the time while other files wait. After a restore the hook waits for the station's export. A run that opens its file for writing and then leaves a stub is repeated, because that looks like a write through `mmap`. |
+| hook | The rclone hook probes the remote with an empty file in `partial/`, and keeps the result in `rclone-hook.CHECKSUM.cache` in the node directory. |
+| links | Once an address has answered over a link, `peers` and discovery try it at most hourly. A push that does not fit the budget delays the later ones. |
