@@ -30,3 +30,8 @@ These still hold. They are too rare, or too close to the implementation, to help
 | hook | After 8 failures in a row, retries pause for up to a minute, and they get at most half of the time while other files wait. After a restore the hook waits for the station's export. A run that opens its file for writing and then leaves a stub is repeated, because that looks like a write through `mmap`. |
 | hook | The rclone hook probes the remote with an empty file in `partial/`, and keeps the result in `rclone-hook.CHECKSUM.cache` in the node directory. |
 | links | Once an address has answered over a link, `peers` and discovery try it at most hourly. A push that does not fit the budget delays the later ones. |
+| pushes | A push is sealed to the newest key of each name, so a machine whose spare is enrolled refuses it. A new or restored node refuses a past upgrade that is older than its own release. A push that arrives after a newer one sets only the keys that the newer one left out. |
+| pushes | One downtime or clock step counts for at most 7 of the 14 days that a node waits. Later pushes also follow after three interrupted hook runs, but not after a timeout. A hook that keeps stopping the node is postponed. An upgraded station refuses to expire a lost file for a command of 0.3.0 or earlier. |
+| relays | The wait for a station ends 90 s after the relay last took anything, if it has left a new file untaken. Without a ready signal for a week, a stay counts from the end of the vehicle's shortest stop. |
+| recovery | A relay does not answer a piece query while it warns `index_rebuilding` or `pieces_unreadable`, and a new or returning relay restarts the count. A delta can take two more rounds. A revoked key leaves `certificates/NAME.revoked-GENERATION` in the fleet directory. |
+| upload | Parts have 5 MiB or a little more. A connection fails after 30 s without progress, and that time doubles if the server was only slow. Urgent files get a quarter more than `concurrency`. |
