@@ -76,7 +76,7 @@ func TestCatalogueReachesTheBaseAndEndsWithTheAck(t *testing.T) {
 	for _, path := range []string{"a", "b\xff"} {
 		expected = append(expected, Entry{ID: manifest.FileID{Station: stationID}, Path: path, State: fleet.FileRefused, AcceptedAt: 2e9})
 	}
-	exceptions, err := SealExceptions(stationID, slices.Concat([]Entry{{ID: ids[5], State: fleet.FileSourceLost}}, expected[len(ids):]), baseKey.PublicKey())
+	exceptions, err := sealExceptions(stationID, slices.Concat([]Entry{{ID: ids[5], State: fleet.FileSourceLost}}, expected[len(ids):]), baseKey.PublicKey())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -147,7 +147,7 @@ func TestUnavailableEntryDoesNotHideTheOldestFile(t *testing.T) {
 	station, entries := custody.NewLedger(stationID, 1, nil), generateEntries(1)
 	publishEntries(t, station, entries)
 	expected := []Entry{{ID: entries[0].ID, State: StateUnavailable}, entries[0]}
-	exceptions, err := SealExceptions(stationID, expected[:1], baseKey.PublicKey())
+	exceptions, err := sealExceptions(stationID, expected[:1], baseKey.PublicKey())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -156,4 +156,10 @@ func TestUnavailableEntryDoesNotHideTheOldestFile(t *testing.T) {
 	if actual := reader.ListEntries(station.ListCatalogueRecords(), history.Filter{}); !slices.Equal(actual, expected) {
 		t.Errorf("ListEntries() = %v, expected %v", actual, expected)
 	}
+}
+
+// sealExceptions returns the record of a station of release 0.4.0, which has no coverage.
+func sealExceptions(station fleet.NodeID, entries []Entry, baseKey hpke.PublicKey) (*custody.Exceptions, error) {
+	sealed, err := sealEntries(station, entries, baseKey)
+	return &custody.Exceptions{Station: station, Sealed: sealed}, err
 }

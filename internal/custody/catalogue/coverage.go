@@ -60,7 +60,7 @@ func CountFittingEntries(entries []Entry) int {
 	return len(fitting)
 }
 
-// SealReport is [SealExceptions] with a coverage.
+// SealReport returns the record of a station's exceptions and its coverage.
 func SealReport(station fleet.NodeID, entries []Entry, coverage Coverage, baseKey hpke.PublicKey) (*custody.Exceptions, error) {
 	sealed, err := sealWithTrailer(domain, station, encodeEntries(entries), AppendCoverage(nil, coverage), baseKey)
 	return &custody.Exceptions{Station: station, Sealed: sealed}, err

@@ -4,7 +4,6 @@ import (
 	"crypto/hpke"
 
 	"courier/internal/custody"
-	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 )
 
@@ -31,10 +30,4 @@ func SealRange(entries []Entry, baseKey hpke.PublicKey) (*custody.Catalogue, err
 	}
 	sealed, err := sealEntries(ids[0].Station, entries, baseKey)
 	return &custody.Catalogue{First: LocateRange(ids[0]), Files: custody.NewIDSet(ids...), Sealed: sealed}, err
-}
-
-// SealExceptions returns the record of a station's exceptions.
-func SealExceptions(station fleet.NodeID, entries []Entry, baseKey hpke.PublicKey) (*custody.Exceptions, error) {
-	sealed, err := sealEntries(station, entries, baseKey)
-	return &custody.Exceptions{Station: station, Sealed: sealed}, err
 }

@@ -62,9 +62,6 @@ func (s IndexSet) Len() int {
 	return bits.OnesCount64(s.w0) + bits.OnesCount64(s.w1) + bits.OnesCount64(s.w2) + bits.OnesCount64(s.w3)
 }
 
-// CountBelow returns the number of indexes that are less than index.
-func (s IndexSet) CountBelow(index uint8) int { return s.Intersect(selectBelow(int(index))).Len() }
-
 // Union returns the indexes that are in s or in other.
 func (s IndexSet) Union(other IndexSet) IndexSet {
 	return IndexSet{s.w0 | other.w0, s.w1 | other.w1, s.w2 | other.w2, s.w3 | other.w3}

@@ -74,8 +74,8 @@ func TestIndexSetMatchesASortedList(t *testing.T) {
 			t.Fatalf("the %d lowest of %v are %v; Len is %d", count, expected, lowest, s.Len())
 		}
 		index := uint8(count)
-		if position, isFound := slices.BinarySearch(expected, index); s.CountBelow(index) != position || s.Contains(index) != isFound {
-			t.Fatalf("in %v, CountBelow(%d) = %d and Contains = %t, expected %d and %t", s, index, s.CountBelow(index), s.Contains(index), position, isFound)
+		if isFound := slices.Contains(expected, index); s.Contains(index) != isFound {
+			t.Fatalf("in %v, Contains(%d) = %t, expected %t", s, index, s.Contains(index), isFound)
 		}
 		if decoded := ReadIndexSet(wire.NewDecoder(AppendIndexSet(nil, s))); decoded != s {
 			t.Fatalf("%v decodes to %v", s, decoded)

@@ -118,9 +118,3 @@ func (m *Model) listLastRoundTrip(n *Node) []event {
 	}
 	return events
 }
-
-// MayMeetBase reports whether the node meets the base, or is a vehicle too new for its route to be known.
-func (n *Node) MayMeetBase() bool {
-	const minEventCount = 10
-	return n.HopCount == 1 || !n.IsFixed && n.HopCount == NoRoute && len(n.events) < minEventCount
-}
