@@ -13,6 +13,7 @@ const claimDuration = 3 * time.Second
 // A Budget divides one amount of memory among accounts, of which the earlier opened have precedence. An account never waits
 // for another, which may be stuck behind a link or a source: if it holds nothing, or stays within its floor, it gets memory even
 // beyond the limit. It also claims what it lacked, and later accounts shrink by that as they finish their work.
+// While it is in use, all others leave its floor free.
 // It is safe for concurrent use.
 type Budget struct {
 	limitBytes int64
@@ -83,10 +84,14 @@ func (a *Account) listIdleReleasers(sizeBytes int64) (releasers []func()) {
 func (a *Account) countFreeBytes(now time.Time) int64 {
 	freeBytes, isEarlier := a.budget.limitBytes, true
 	for _, other := range a.budget.accounts {
-		if isEarlier = isEarlier && other != a; isEarlier && now.Sub(other.claimedAt) < claimDuration {
-			freeBytes -= max(other.usedBytes, other.claimedBytes)
-		} else {
+		isEarlier = isEarlier && other != a
+		switch {
+		case other == a || now.Sub(other.claimedAt) >= claimDuration:
 			freeBytes -= other.usedBytes
+		case isEarlier:
+			freeBytes -= max(other.usedBytes, other.claimedBytes, other.floorBytes)
+		default:
+			freeBytes -= max(other.usedBytes, other.floorBytes)
 		}
 	}
 	return min(max(freeBytes, a.floorBytes-a.usedBytes), a.maxBytes-a.usedBytes)

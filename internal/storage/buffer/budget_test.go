@@ -70,3 +70,17 @@ func TestWaitersAreServedInOrderAndMayLeave(t *testing.T) {
 		expectGrant(t, account, 10, 10, 10)
 	})
 }
+
+func TestEarlierAccountLeavesTheFloorOfALaterOneInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(100)
+		first, second := budget.OpenAccount(0, 100), budget.OpenAccount(30, 100)
+		expectGrant(t, second, 5, 5, 5)
+		expectGrant(t, first, 1, 100, 70)
+		expectGrant(t, second, 25, 25, 25)
+		first.Release(70)
+		second.Release(30)
+		time.Sleep(claimDuration)
+		expectGrant(t, first, 1, 100, 100)
+	})
+}
