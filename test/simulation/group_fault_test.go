@@ -32,6 +32,7 @@ func (t *trial) listGroupSteps() []step {
 		{2, featureFullDisk, onMember((*machine).fillDisk)},
 		{3, "", onMember((*machine).loseMemberDisk)},
 		{1, "", t.group.cutPower},
+		{1, "", t.group.rotateOutage},
 	}
 }
 
@@ -85,6 +86,63 @@ func (g *baseGroup) cutPower() {
 			m.process.kill()
 		}
 	}
+}
+
+// rotateOutage requires every majority to serve. One minority misses some commands, and returns once another has stopped
+// and the remaining members have restarted. In half of the calls, those then stop during a copy, and the second minority returns.
+func (g *baseGroup) rotateOutage() {
+	g.waitUntilCaughtUp()
+	members, minorityCount := slices.Clone(g.members), (len(g.members)-1)/2
+	g.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	first, second, remaining := members[:minorityCount], members[minorityCount:2*minorityCount], members[2*minorityCount:]
+	g.base.addGroupFault("rotating outage")
+	stopMembers(first...)
+	workload.SelectOne(g.random, g.stations).sendRandomFiles()
+	g.makeRoundTrip()
+	g.startContact(g.relays[0], g.base, &link{})
+	g.passTime(g.drawDuration(100 * time.Millisecond))
+	stopMembers(second...)
+	g.passTime(g.drawDuration(time.Second))
+	stopMembers(remaining...)
+	g.startMembers(slices.Concat(first, remaining)...)
+	if g.drawChance(2) && g.waitUntilCopyOrLeader(first[0]) {
+		stopMembers(remaining[:1]...)
+		g.startMembers(second[0])
+	}
+	g.ensureLeader()
+	g.startMembers(members...)
+	g.recoveredAt = time.Now().Add(maxFaultTime)
+}
+
+// stopMembers keeps them off until [baseGroup.startMembers].
+func stopMembers(members ...*machine) {
+	for _, m := range members {
+		m.trial.trace.addEvent("member %s stays off", m.memberKey.Name)
+		m.killProcess()
+		m.offUntil = time.Now().Add(day)
+	}
+}
+
+func (g *baseGroup) startMembers(members ...*machine) {
+	for _, m := range members {
+		m.offUntil = time.Time{}
+	}
+	g.maintainMembers()
+}
+
+// waitUntilCopyOrLeader reports whether m has begun to copy the files of another member before any member serves.
+func (g *baseGroup) waitUntilCopyOrLeader(m *machine) bool {
+	getCopyCount := func() int {
+		g.archive.mutex.Lock()
+		defer g.archive.mutex.Unlock()
+		return m.tree.copyCount
+	}
+	for deadline, copyCount := time.Now().Add(maxLeaderlessTime), getCopyCount(); getCopyCount() == copyCount; time.Sleep(5 * time.Millisecond) {
+		if g.findLeader() != nil || time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
 }
 
 // takeImage keeps what a power loss would leave of the running member.

@@ -5,49 +5,50 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"courier/internal/knownbug"
 )
 
-func TestScenarioRestartedLeaderSuppliesAMemberBehindItsLog(test *testing.T) {
-	restartLeaderWithMemberBehindItsLog(test, false)
-}
-
-func TestScenarioRestartedLeaderWithUncommittedCommandSuppliesAMemberBehindItsLog(test *testing.T) {
-	knownbug.Expect(test, "group-copy-waits-for-commit", "no member serves")
-	restartLeaderWithMemberBehindItsLog(test, true)
-}
-
-// restartLeaderWithMemberBehindItsLog leaves a majority that needs a copy of the leader's files before it can commit an entry.
-func restartLeaderWithMemberBehindItsLog(test *testing.T, hasUncommittedCommand bool) {
+// runGroupScenario runs script on a group of three that retains 4 KiB of its log.
+func runGroupScenario(test *testing.T, features []feature, script func(t *trial, leader *machine, followers []*machine)) {
 	defer func(previous uint64) { *firstSeed = previous }(*firstSeed)
-	*firstSeed = 1 // Its group has three members, and an odd seed retains 4 KiB of the log.
-	runScenario(test, []feature{featureBaseGroup}, func(t *trial) {
-		g, station := t.group, t.stations[0]
-		leader := g.base
-		followers := slices.DeleteFunc(slices.Clone(g.members), func(m *machine) bool { return m == leader })
-		stopMember := func(m *machine) {
-			m.killProcess()
-			m.offUntil = time.Now().Add(time.Hour)
-		}
-		stopMember(followers[0])
-		for number := range 8 {
-			station.sendVersion(station.newSource("sent", ""), newIncompressibleContent(number, 1000))
-			t.runContactRound(time.Second)
-		}
-		t.passTime(5 * time.Second)
-		stopMember(followers[1])
-		if hasUncommittedCommand {
-			t.startContact(t.relays[0], leader, &link{})
-			t.passTime(3 * time.Second)
-		}
-		stopMember(leader)
-		leader.offUntil, followers[0].offUntil = time.Time{}, time.Time{}
-		g.maintainMembers()
-		t.passTime(2 * time.Minute)
-		if leader.isFollower() && followers[0].isFollower() {
-			t.requireSuccess(fmt.Errorf("no member serves although a majority runs: %s", g.describeMembers()))
-		}
-		followers[1].offUntil = time.Time{}
+	*firstSeed = 1
+	runScenario(test, append(features, featureBaseGroup), func(t *trial) {
+		script(t, t.base, slices.DeleteFunc(slices.Clone(t.group.members), func(m *machine) bool { return m == t.base }))
+		t.group.startMembers(t.group.members...)
 	})
+}
+
+// In each case, the majority that runs can commit an entry only with a member that is behind the leader's log.
+func TestScenarioRestartedLeaderSuppliesAMemberBehindItsLog(test *testing.T) {
+	for name, scenario := range map[string]struct{ hasUncommittedCommand, stopsDuringCopy bool }{
+		"idle":                {},
+		"uncommitted command": {hasUncommittedCommand: true},
+		"stop during copy":    {hasUncommittedCommand: true, stopsDuringCopy: true},
+	} {
+		test.Run(name, func(test *testing.T) {
+			runGroupScenario(test, nil, func(t *trial, leader *machine, followers []*machine) {
+				g, station := t.group, t.stations[0]
+				stopMembers(followers[0])
+				for number := range 8 {
+					station.sendVersion(station.newSource("sent", ""), newIncompressibleContent(number, 1000))
+					t.runContactRound(time.Second)
+				}
+				t.passTime(5 * time.Second)
+				stopMembers(followers[1])
+				if scenario.hasUncommittedCommand {
+					t.startContact(t.relays[0], leader, &link{})
+					t.passTime(3 * time.Second)
+				}
+				stopMembers(leader)
+				g.startMembers(leader, followers[0])
+				if scenario.stopsDuringCopy {
+					g.waitUntilCopyOrLeader(followers[0])
+					stopMembers(leader)
+					g.startMembers(followers[1])
+				}
+				if t.passTime(2 * time.Minute); g.findLeader() == nil {
+					t.requireSuccess(fmt.Errorf("no member serves although a majority runs: %s", g.describeMembers()))
+				}
+			})
+		})
+	}
 }

@@ -123,15 +123,23 @@ func (p *process) hasEnded() bool {
 	}
 }
 
+// findLeader starts the members that are due, and returns one that serves, or nil.
+func (g *baseGroup) findLeader() *machine {
+	g.maintainMembers()
+	for _, m := range g.members {
+		if p := m.process; p != nil && !p.isKilled.Load() && p.contacts.isListening() && p.api.isListening() {
+			return m
+		}
+	}
+	return nil
+}
+
 // ensureLeader returns the process of a member that believes to lead.
 func (g *baseGroup) ensureLeader() *process {
 	for deadline := time.Now().Add(maxLeaderlessTime); ; time.Sleep(groupPollInterval) {
-		g.maintainMembers()
-		for _, m := range g.members {
-			if p := m.process; p != nil && !p.isKilled.Load() && p.contacts.isListening() && p.api.isListening() {
-				g.base = m
-				return p
-			}
+		if leader := g.findLeader(); leader != nil {
+			g.base = leader
+			return leader.process
 		}
 		if time.Now().After(deadline) {
 			if *traceLevel > 0 {

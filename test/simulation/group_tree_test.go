@@ -69,7 +69,7 @@ type memberTree struct {
 	// The member is applying commandIndex, or with isCopy copying the files up to it.
 	commandIndex uint64
 	isCopy       bool
-	hasCopied    bool
+	copyCount    int
 	// inodes has the files of the last scan of scannedDisk.
 	inodes                 map[string]uint64
 	scannedDisk, imageDisk *vfs.Memory
@@ -104,7 +104,9 @@ func (p *process) ObserveCommand(index uint64, isCopy bool) {
 	if m.recordTreeIfChanged(); m.tree.isCopy && !isCopy {
 		m.identifyUnchangedFiles()
 	}
-	m.tree.commandIndex, m.tree.isCopy, m.tree.hasCopied = index, isCopy, m.tree.hasCopied || isCopy
+	if m.tree.commandIndex, m.tree.isCopy = index, isCopy; isCopy {
+		m.tree.copyCount++
+	}
 }
 
 // observeMemberMutation sees each delivery before the member can replace it. A majority has a file durably before it appears.
@@ -250,7 +252,7 @@ func (g *baseGroup) compareMembers() {
 			}
 		})
 		// A member cannot tell an older version from a user's file in a copy of its tree, or if the leader's was taken first.
-		mayConfuse := g.hasCopiedDisk || g.hasFeature(featureUplink) || g.hasFeature(featureMovingHook) && m.tree.hasCopied
+		mayConfuse := g.hasCopiedDisk || g.hasFeature(featureUplink) || g.hasFeature(featureMovingHook) && m.tree.copyCount > 0
 		walkFiles(m.disk, setAsideDirectory, func(path string, _ fs.FileInfo) {
 			if g.history.IncrementCount("group: files set aside"); !mayConfuse {
 				g.requireSuccess(fmt.Errorf("member %s has set %s aside", m.memberKey.Name, path))
@@ -280,7 +282,7 @@ func (g *baseGroup) listDifferences(files member.Files) (differences error) {
 
 // mayLack reports whether a fault has deleted path, or an uplink has taken d from m or from a source of m's copy. d may be nil.
 func (m *machine) mayLack(path string, d *groupDelivery) bool {
-	return m.trial.group.isDeleted[path] || d != nil && (m.tree.isTaken[d] || d.isTaken && m.tree.hasCopied)
+	return m.trial.group.isDeleted[path] || d != nil && (m.tree.isTaken[d] || d.isTaken && m.tree.copyCount > 0)
 }
 
 // countDifferentBytes returns [math.MaxInt] if the lengths differ.

@@ -142,17 +142,6 @@ func (l *Log) ListCommands() (commands []Command) {
 	return commands
 }
 
-// findLastCommand returns the index of the last command, which may not be committed.
-func (l *Log) findLastCommand() uint64 {
-	var end Snapshot
-	for _, entry := range slices.Backward(l.Entries) {
-		if isCommand, _ := end.applyEntry(entry); isCommand {
-			return entry.GetIndex()
-		}
-	}
-	return l.Base.CommandIndex
-}
-
 // GetEnd returns the position of the last entry.
 func (l *Log) GetEnd() Position {
 	index := l.Base.Index + uint64(len(l.Entries))

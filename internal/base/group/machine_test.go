@@ -65,7 +65,8 @@ type machine struct {
 	replica       *group.Replica
 	file          *logfile.File
 	status        group.Status
-	rows          []row
+	rows, queue   []row // queue waits for the rows that the log has dropped.
+	isSource      bool
 	hasRow        map[version]bool
 	completeCount int
 	proposedTerms map[version]uint64
@@ -113,6 +114,7 @@ func (m *machine) start() {
 
 func (m *machine) crash() {
 	m.replica, m.status, m.requests, m.stateRequest, m.isPaused = nil, group.Status{}, nil, nil, false
+	m.queue, m.isSource = nil, false
 	m.disk.files = m.disk.files.Crash(m.random)
 }
 
@@ -153,7 +155,7 @@ func (m *machine) flush() {
 	}
 	m.requireSuccess(err)
 	for _, command := range output.Commands {
-		m.applyRow(row{command.Index, decodeVersion(command.Data)})
+		m.queue = append(m.queue, row{command.Index, decodeVersion(command.Data)})
 	}
 	for _, message := range output.Messages {
 		m.sendMessage(message, m.runCount)
@@ -167,16 +169,27 @@ func (m *machine) flush() {
 		m.stateRequest = output.StateRequest
 	}
 	earlierTerm := m.status.AppliedTerm
-	if m.status = m.replica.GetStatus(); m.status.AppliedTerm > earlierTerm {
-		maps.DeleteFunc(m.disk.contents, func(v version, term uint64) bool { return !m.hasRow[v] && term < m.status.AppliedTerm })
+	if m.status = m.replica.GetStatus(); m.hasDroppedRows() {
+		for _, r := range m.queue {
+			m.applyRow(r)
+		}
+		m.queue, m.isSource = nil, m.isSource || m.status.Leader != 0 && m.status.HasCurrentCommit
+		if m.status.AppliedTerm > earlierTerm {
+			maps.DeleteFunc(m.disk.contents, func(v version, term uint64) bool { return !m.hasRow[v] && term < m.status.AppliedTerm })
+		}
+	} else if len(m.status.Members) > 0 {
+		m.counts["flushes without the state of the log"]++
+		m.stateRequest = &group.StateRequest{From: m.status.Members[m.random.IntN(len(m.status.Members))].ID, CommandIndex: m.status.DroppedIndex}
 	}
 	m.checkStatus(m)
 }
 
+func (m *machine) hasDroppedRows() bool { return getLastIndex(m.rows) >= m.status.DroppedIndex }
+
 // offerVersion is a relay's contact. It reports whether the machine acks the version.
 func (m *machine) offerVersion(v version) (isAcked bool) {
 	term := m.status.LeadingTerm
-	if term == 0 || m.isFull {
+	if term == 0 || m.isFull || !m.hasDroppedRows() {
 		return false
 	} else if m.hasRow[v] {
 		return m.disk.hasContent(v)
@@ -219,7 +232,7 @@ func (m *machine) copyState() {
 	if m.stateRequest == nil || m.random.IntN(4) > 0 {
 		return
 	}
-	if source := m.findSource(m, m.stateRequest.From); source != nil {
+	if source := m.findSource(m, m.stateRequest.From); source != nil && source.isSource {
 		for _, r := range source.rows {
 			if r.index <= m.stateRequest.CommandIndex {
 				m.applyRow(r)

@@ -26,12 +26,8 @@ const (
 	maxInflightMessageCount = 64
 )
 
-var (
-	// ErrStateBehind reports a host that lacks commands which its log has dropped. It must start with an empty, stale log.
-	ErrStateBehind = errors.New("the state is older than the log of the base group")
-	// ErrDiverged reports a leader whose log contradicts a committed entry, which takes more lost disks than a group survives.
-	ErrDiverged = errors.New("the members of the base group have different histories")
-)
+// ErrDiverged reports a leader whose log contradicts a committed entry, which takes more lost disks than a group survives.
+var ErrDiverged = errors.New("the members of the base group have different histories")
 
 // Options configures a [Replica].
 type Options struct {
@@ -59,7 +55,8 @@ type StateRequest struct {
 
 // Output is the work of the host.
 type Output struct {
-	// Commands are applied in order, before anything else. The host skips those whose index it already has.
+	// Commands are applied in order, before anything else. The host skips those whose index it already has. If its state
+	// lacks [Status.DroppedIndex], it first copies another host's.
 	Commands        []Command
 	Messages        []Message
 	ContentRequests []ContentRequest
@@ -76,8 +73,8 @@ type Replica struct {
 	output    Output
 	tickCount int
 	leader    MemberID
-	// leaderTickCount is tickCount at the leader's last heartbeat.
-	leaderTickCount int
+	// leaderTickCount is tickCount at the leader's last heartbeat, and termTickCount at the last change of the term.
+	leaderTickCount, termTickCount int
 
 	rejoin        rejoin
 	hasLostWrites bool // until the log says so
@@ -101,9 +98,6 @@ type Replica struct {
 
 // NewReplica returns the replica with a saved log, for a host that has got as far as progress.
 func NewReplica(options Options, saved Log, progress Progress) (*Replica, error) {
-	if progress.DurableIndex < saved.Base.CommandIndex {
-		return nil, fmt.Errorf("%w: it has command %d, expected %d", ErrStateBehind, progress.DurableIndex, saved.Base.CommandIndex)
-	}
 	options.RetainedLogBytes = cmp.Or(options.RetainedLogBytes, defaultRetainedLogBytes)
 	saved.Entries = slices.Clip(saved.Entries)
 	r := &Replica{
@@ -164,7 +158,7 @@ func (r *Replica) stepRaft(message *raftpb.Message) error {
 		snapshot, err := decodeSnapshot(message.GetSnapshot())
 		if err != nil {
 			return err
-		} else if snapshot.CommandIndex > r.progress.DurableIndex {
+		} else if snapshot.CommandIndex > r.progress.DurableIndex && !r.blocksFirstCommit(message.GetTerm(), snapshot) {
 			// The first one stays, because under load the host would never reach the newest.
 			if r.heldSnapshot == nil {
 				r.heldSnapshot, r.heldCommandIndex = message, snapshot.CommandIndex
@@ -175,6 +169,12 @@ func (r *Replica) stepRaft(message *raftpb.Message) error {
 	}
 	_ = r.node.Step(message) // It refuses only messages that it may ignore, such as the answer of a removed member.
 	return nil
+}
+
+// blocksFirstCommit reports whether the leader of term, which has sent snapshot, has committed nothing for electionTicks. No
+// restarted host supplies its state before that commit, so the member must accept the snapshot without the state.
+func (r *Replica) blocksFirstCommit(term uint64, snapshot Snapshot) bool {
+	return snapshot.Term < term && term == r.log.Term && r.tickCount-r.termTickCount > electionTicks
 }
 
 // checkHistory compares the leader's entries with the committed ones, which Raft would skip unread.
@@ -200,6 +200,7 @@ func (r *Replica) Flush(save func(LogChange) error) (Output, error) {
 		}
 		if change.Term != r.log.Term {
 			clear(r.matches) // Until then, a delayed heartbeat can still rely on them.
+			r.termTickCount = r.tickCount
 		}
 		r.log.Apply(change)
 		return nil

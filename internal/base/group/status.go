@@ -28,8 +28,8 @@ type Status struct {
 	AppliedTerm uint64
 	// HasCurrentCommit reports that AppliedTerm is the newest term that this member knows.
 	HasCurrentCommit bool
-	// LastCommandIndex is the last command in this member's log, which may not be committed.
-	LastCommandIndex uint64
+	// DroppedIndex is the last command that this member's log no longer has.
+	DroppedIndex uint64
 	// IsStale is [State.IsStale].
 	IsStale bool
 	// ReleaseIndex is the last command whose content every member has reported. The host must be able to send later content.
@@ -53,7 +53,7 @@ func (r *Replica) ReportProgress(progress Progress) { r.progress = progress }
 func (r *Replica) GetStatus() Status {
 	status := Status{Leader: r.leader, LeadingTerm: r.leadingTerm, AppliedTerm: r.applied.Term, ReleaseIndex: r.applied.CommandIndex}
 	status.HasCurrentCommit, status.IsStale = r.applied.Term == r.log.Term, r.log.IsStale
-	status.LastCommandIndex = r.log.findLastCommand()
+	status.DroppedIndex = r.log.Base.CommandIndex
 	for _, member := range r.applied.Members {
 		completeIndex := r.getReport(member.ID).completeIndex
 		status.Members = append(status.Members, MemberStatus{member, r.isCaughtUp(member.ID), completeIndex})

@@ -36,8 +36,6 @@ type replicaRun struct {
 	*Member
 	replica *group.Replica
 	file    *logfile.File
-	// droppedIndex is the last command that the log has dropped.
-	droppedIndex uint64
 	// savedMembers stand for the members until the replica has heard of a leader.
 	savedMembers group.Members
 	lifetime     context.Context
@@ -123,19 +121,15 @@ func (r *replicaRun) hasSuccessor(status group.Status) bool {
 }
 
 func (m *Member) startReplica() (*replicaRun, error) {
-	path, progress := m.options.Files.getLogPath(), m.mirror.GetProgress().Progress
-	file, log, err := logfile.Open(m.options.FS, path)
+	file, log, err := logfile.Open(m.options.FS, m.options.Files.getLogPath())
 	if err != nil {
 		return nil, err
 	}
 	r := &replicaRun{
-		Member: m, file: file, droppedIndex: log.Base.CommandIndex, savedMembers: log.ListMembers(), endTerm: func(error) {},
+		Member: m, file: file, savedMembers: log.ListMembers(), endTerm: func(error) {},
 		fetches: map[fetchKey]*fetch{}, heartbeats: map[group.MemberID]sentHeartbeat{},
 	}
-	r.replica, err = group.NewReplica(group.Options{ID: m.id, Nonce: rand.Uint64(), RetainedLogBytes: m.options.RetainedLogBytes}, log, progress)
-	if errors.Is(err, group.ErrStateBehind) {
-		err = cmp.Or(logfile.Create(m.options.FS, path, group.Log{State: group.State{IsStale: true}}), errRestart)
-	}
+	r.replica, err = group.NewReplica(group.Options{ID: m.id, Nonce: rand.Uint64(), RetainedLogBytes: m.options.RetainedLogBytes}, log, m.mirror.GetProgress().Progress)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -162,9 +156,6 @@ func (r *replicaRun) saveLog(change group.LogChange) error {
 	}
 	setStart(time.Now())
 	defer setStart(time.Time{})
-	if change.Base != nil {
-		r.droppedIndex = change.Base.CommandIndex
-	}
 	return r.file.Save(change)
 }
 
@@ -192,8 +183,8 @@ func (r *replicaRun) flush() (group.Status, error) {
 	if status.LeadingTerm != r.leadingTerm {
 		r.endTerm(errDeposed) // first, because the commands may be another leader's
 	}
+	r.mirror.Release(status.ReleaseIndex, status.DroppedIndex)
 	r.mirror.Enqueue(output.Commands)
-	r.mirror.Release(status.ReleaseIndex, r.droppedIndex)
 	if output.StateRequest != nil {
 		r.mirror.RequestState(output.StateRequest.CommandIndex)
 	}
@@ -207,9 +198,7 @@ func (r *replicaRun) flush() (group.Status, error) {
 		}
 	}
 	// Until it has got that far in this run, a crash may have left a part of a later command in the directories.
-	// A leader's log has every committed command, and its first commit may need a follower that waits for its files.
-	hasEveryCommand := status.Leader != 0 && status.HasCurrentCommit || status.Leader == r.id && progress.DurableIndex >= status.LastCommandIndex
-	r.isSource = r.isSource || hasEveryCommand && progress.IsCurrent
+	r.isSource = r.isSource || status.Leader != 0 && status.HasCurrentCommit && progress.IsCurrent
 	err = r.updateTerm(status, progress)
 	r.publishView(view{Status: status, term: r.term, isSource: r.isSource})
 	for _, message := range output.Messages {

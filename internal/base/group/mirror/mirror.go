@@ -115,11 +115,11 @@ type Mirror struct {
 	appliedCount     int
 	durable, applied checkpoint
 	err              error
-	// requiredIndex is that of the newest [group.StateRequest].
-	requiredIndex uint64
-	copiedCount   int64
-	waiters       map[serial]waiter
-	contents      contentTable
+	// requiredIndex is the command that a copy of the directories must reach. queue may have gaps up to droppedIndex.
+	requiredIndex, droppedIndex uint64
+	copiedCount                 int64
+	waiters                     map[serial]waiter
+	contents                    contentTable
 }
 
 // Found makes the directories of layout, which have fileCount delivered files, the first state of a new group.
@@ -225,7 +225,7 @@ func (m *Mirror) RequestState(index uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.requiredIndex <= m.durable.index { // Under load, a copy would never reach the newest request.
-		m.requiredIndex = index
+		m.requiredIndex = max(m.requiredIndex, index)
 		m.work.Notify()
 	}
 }
@@ -293,8 +293,9 @@ func (m *Mirror) advance(ctx context.Context) (hasWorked bool, err error) {
 	}
 	m.mutex.Lock()
 	pending, need, requiredIndex, applied := m.queue[m.appliedCount:], m.durable.need, m.requiredIndex, m.applied
+	hasGap := applied.index < m.droppedIndex
 	m.mutex.Unlock()
-	if need == needsNoCopy && len(pending) > 0 {
+	if need == needsNoCopy && !hasGap && len(pending) > 0 {
 		m.lookAhead(ctx, pending)
 		err := m.applyCommand(ctx, pending[0])
 		switch {

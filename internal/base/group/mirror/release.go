@@ -254,10 +254,15 @@ func removeContents(fileSystem vfs.FS, layout *Layout) error {
 }
 
 // Release reports that every member has the commands up to completeIndex, and that the log has dropped those up to droppedIndex.
+// It precedes the [Mirror.Enqueue] of later commands, because a mirror that lacks droppedIndex must copy the directories first.
 func (m *Mirror) Release(completeIndex, droppedIndex uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.contents.completeIndex, m.contents.releaseIndex = completeIndex, max(completeIndex, droppedIndex)
+	if m.droppedIndex = droppedIndex; m.requiredIndex < droppedIndex && m.durable.index < droppedIndex {
+		m.requiredIndex = droppedIndex
+		m.work.Notify()
+	}
 }
 
 func (m *Mirror) runReleases(ctx context.Context) {
