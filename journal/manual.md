@@ -35,3 +35,6 @@ These still hold. They are too rare, or too close to the implementation, to help
 | relays | The wait for a station ends 90 s after the relay last took anything, if it has left a new file untaken. Without a ready signal for a week, a stay counts from the end of the vehicle's shortest stop. |
 | recovery | A relay does not answer a piece query while it warns `index_rebuilding` or `pieces_unreadable`, and a new or returning relay restarts the count. A delta can take two more rounds. A revoked key leaves `certificates/NAME.revoked-GENERATION` in the fleet directory. |
 | upload | Parts have 5 MiB or a little more. A connection fails after 30 s without progress, and that time doubles if the server was only slow. Urgent files get a quarter more than `concurrency`. |
+| scheduler | A station allows for an outage that stops consecutive relays, so spare copies spread over time. It divides files among live paths by 256 MiB or one piece. Only the oldest aged file, or one of 30 days, may take the second half of a disk. A gateway offers ten minutes' worth at a time, and offers vehicles nothing while its uplink is up with a queue below an hour. |
+| scorecard | A backlog counts as growing if its minimum rises, from the second quarter of the offers to the last, by over 10% of the bytes offered in that time. `--tune` merges the workload to about 2,000 files. `bench/routing/fluid_optimum.py` estimates the optimum if a late byte may not meet an early one's deadline. |
+| emulator | `--content` concatenates up to 1 GiB of samples in a cycle. `--speed` divides `rtt_ms`, and adds no round trip under 1 ms. A link goes silent at its end without closing. Packet-level links have no rate adaptation or bursts of loss. |

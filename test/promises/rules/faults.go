@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// FaultKind names a fault. docs/testing.md says which trial injects which.
+// FaultKind names a fault.
 type FaultKind string
 
 // The faults that take stored data, and so can excuse something.
