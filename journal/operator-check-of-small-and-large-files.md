@@ -44,5 +44,5 @@ neither name. It was then acked although only `lost+found` had it. With both nam
 - **Such a file system also loses names that it has synced.** The 211 files had been in the output tree after an earlier cut, and were all in two directories. For one of those, `e2fsck` reported an index that pointed
   past the directory's end, so the cut fell into the split of a block. I infer the same for the other. The base cannot prevent that, and no test can time it. Only a journal helps,
   and `run` does not yet warn of a missing one.
-- A disk that loses power without a reboot is not repaired: `recovery/unplugged_disk_without_journal_loses_rename`.
+- A disk that loses power without a reboot was not repaired. [A later change](ext4-without-a-journal.md) covers that and the torn directories.
 - Not tried: XFS, Btrfs, a base group, hooks, and a device that reorders writes in its cache.

@@ -41,6 +41,8 @@ type Status struct {
 	// SavedBytes is the size of the files that a station has accepted, or the base has delivered, minus
 	// the size of their payloads.
 	SavedBytes int64 `json:"saved_bytes"`
+	// MissingJournal has, at a base whose output disk is ext4 without a journal, the risk and its remedy.
+	MissingJournal string `json:"missing_journal,omitempty"`
 	// DeliveredBytes and ExpiredFiles are known at a station and at the base.
 	DeliveredBytes int64 `json:"delivered_bytes"`
 	ExpiredFiles   int   `json:"expired_files"`

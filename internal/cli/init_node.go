@@ -124,6 +124,9 @@ func (o *initNodeOptions) enrollNodes(command *cobra.Command, directory string) 
 		}
 	}
 	if o.enrollment.Role == fleet.RoleBase {
+		if risk := daemon.DescribeMissingJournal(vfs.OS, directory, nodes[0].settings); risk != "" {
+			command.PrintErrf("warning: %s\n", risk)
+		}
 		err = authority.RecordBaseDirectory(directory)
 	}
 	if err := errors.Join(err, authority.WriteRosters(directories)); err != nil {

@@ -149,6 +149,9 @@ func printStatus(output io.Writer, status api.Status) error {
 	if status.Upload != nil {
 		printRow("Upload", "%s", status.Upload.Describe())
 	}
+	if status.MissingJournal != "" {
+		printRow("Output disk", "%s", status.MissingJournal)
+	}
 	if status.SavedBytes > 0 {
 		printRow("Saved", "%s that need not travel", display.FormatBytes(status.SavedBytes))
 	}

@@ -60,7 +60,9 @@ type daemon struct {
 	outdated  outdatedPeers
 	// unflushedDisk names a disk of the node that fsync does not reach.
 	unflushedDisk string
-	pushes        *push.Service
+	// missingJournal is [api.Status.MissingJournal].
+	missingJournal string
+	pushes         *push.Service
 	// isTrial is set if Config or the running binary is on trial.
 	isTrial    bool
 	hasStarted bool
@@ -169,6 +171,9 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 	}
 	d.node = d.GetCore().Node
 	d.unflushedDisk = d.findUnflushedDisk()
+	if d.identity.Role == fleet.RoleBase {
+		d.missingJournal = DescribeMissingJournal(d.FS, d.Directory, d.Config)
+	}
 	defer func() { err = errors.Join(err, d.node.Close()) }()
 	d.pushes = push.Open(d.GetCore(), pushState)
 	defer func() { err = errors.Join(err, d.pushes.Close()) }()

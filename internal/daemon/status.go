@@ -18,6 +18,7 @@ func (d *daemon) getStoreStatus() api.Status {
 	status := role.GetStoreStatus(d.Service)
 	status.Version, status.ListenAddress = version.String(), d.transport.Address()
 	status.Contacts, status.Totals = d.contacts.list()
+	status.MissingJournal = d.missingJournal
 	d.addKeyWarnings(&status)
 	d.addOutdatedPeerWarning(&status)
 	d.addLinkStatus(&status)

@@ -17,6 +17,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} reports {{ $labels.code }}."}
 
+      - alert: CourierOutputDiskHasNoJournal
+        expr: courier_missing_journal == 1
+        labels: {severity: warning}
+        annotations: {summary: "A power cut can move the delivered files of {{ $labels.node }} to lost+found. Add a journal with tune2fs -j."}
+
       - alert: CourierGroupHasNoLeader
         # Scrape every member of a base group. An election takes seconds, and the start after a power cut half a minute.
         expr: courier_group_has_leader == 0

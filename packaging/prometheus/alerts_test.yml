@@ -14,6 +14,7 @@ tests:
       - {series: 'courier_warning{node="wrecked", code="store_error"}', values: 1x800}
       - {series: 'courier_last_seen_age_seconds{node="bad"}', values: 700000x800}
       - {series: 'courier_last_seen_age_seconds{node="wrecked"}', values: 700000x800}
+      - {series: 'courier_missing_journal{node="bad"}', values: 1x800}
       - {series: 'courier_refused_files{node="bad"}', values: 3x800}
       - {series: 'courier_refused_files{node="good"}', values: 0x800}
       - {series: 'courier_report_age_seconds{node="bad", role="station"}', values: 100000x800}
@@ -34,7 +35,7 @@ tests:
       - expr: count by (node) (ALERTS{alertstate="firing"})
         eval_time: 13h
         exp_samples:
-          - {labels: '{node="bad"}', value: 9}
+          - {labels: '{node="bad"}', value: 10}
 
   - interval: 1m
     input_series:

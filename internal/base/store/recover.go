@@ -35,7 +35,7 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	intents := map[manifest.FileID]intent{}
-	mayHaveTornRenames := vfs.MayHaveTornRenames(s.fs, s.layout.GetJournalPath()) // before anything writes the journal
+	unjournaled := s.findUnjournaledDisk()
 	journal, recovery, err := recordlog.Open(s.fs, s.layout.GetJournalPath(), journalFormat, func(_ int64, record []byte) error {
 		return s.replayRecord(record, intents)
 	})
@@ -43,10 +43,13 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	s.journal = journal
-	if mayHaveTornRenames {
+	if unjournaled != nil && unjournaled.isRemounted {
 		if err := s.repairTornRenames(intents); err != nil {
 			return err
 		}
+	}
+	if unjournaled != nil {
+		s.restoreLostFiles(unjournaled)
 	}
 	if err := cmp.Or(s.replayGroupIntents(intents), s.probeHolePunching()); err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 
 // repairTornRenames restores the rule of reconcileStaging, that a staged name is absent only after its delivery. A file with
 // both names loses the staged one, through which an assembly would overwrite it. A file with neither gets an empty staged file,
-// and is delivered again even if an uplink has taken it. See journal/operator-check-of-small-and-large-files.md.
+// and is delivered again even if an uplink has taken it. See journal/ext4-without-a-journal.md.
 func (s *Store) repairTornRenames(intents map[manifest.FileID]intent) error {
 	directories := map[string]bool{}
 	for id, last := range intents {

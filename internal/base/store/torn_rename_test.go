@@ -1,9 +1,11 @@
 package store
 
 import (
+	"crypto/rand"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"courier/internal/base/store/staging"
 	"courier/internal/format/manifest"
@@ -13,7 +15,9 @@ import (
 // An unjournaledFS has just lost its power.
 type unjournaledFS struct{ vfs.FS }
 
-func (unjournaledFS) MayHaveTornRenames(string) bool { return true }
+func (unjournaledFS) FindUnjournaledMount(string) *vfs.UnjournaledMount {
+	return &vfs.UnjournaledMount{ID: rand.Text(), LostDirectory: "/lost+found", BootTime: time.Now().AddDate(100, 0, 0)}
+}
 
 // crashBeforeHistory sends f, and returns the first image in which delivered has its destination.
 func crashBeforeHistory(t *testing.T, f, delivered *sourceFile) (image *vfs.Memory) {
@@ -73,4 +77,22 @@ func TestTornRenameLosesAndOverwritesNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestFilesInLostAndFoundReturnOnce(t *testing.T) {
+	memory := vfs.NewMemory()
+	x := newFixture(t, unjournaledFS{memory}, "/")
+	defer x.closeStore()
+	unnamed, nested, taken := newSource(1, "unnamed", 5000), newSource(2, "day/hour/nested", 600), newSource(3, "taken", 700)
+	x.sendFiles(unnamed, nested, taken)
+	x.closeStore()
+	requireSuccess(t, memory.Mkdir("/lost+found", 0o700), memory.Rename("/"+unnamed.outputName(), "/lost+found/#12"),
+		memory.Rename(filepath.Dir("/"+nested.outputName()), "/lost+found/#13"), memory.Remove("/"+taken.outputName()),
+		vfs.WriteFileAtomic(memory, "/lost+found/#14", make([]byte, 700), 0o600))
+	x.restartStore()
+	x.expectTree(mapByOutputName(unnamed, nested))
+
+	requireSuccess(t, memory.Remove("/"+unnamed.outputName()))
+	x.restartStore()
+	x.expectTree(mapByOutputName(nested))
 }

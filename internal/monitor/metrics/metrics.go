@@ -78,6 +78,9 @@ func (s statusCollector) Collect(output chan<- prometheus.Metric) {
 			w.writeGauge("link_budget_bytes", "The link's max_bytes_per_day, or 0.", float64(link.MaxBytesPerDay), "address", link.Address)
 		}
 	}
+	if s.MissingJournal != "" {
+		w.writeGauge("missing_journal", "1 if the output disk is ext4 without a journal, and otherwise absent.", 1)
+	}
 	w.writeGauge("departure", "Always 1.", 1, "state", string(s.Departure.State), "reason", string(s.Departure.ReasonCode))
 	w.writeCounter("delivered_files_total", "Files known to be delivered.", int64(s.DeliveredFiles))
 	w.writeCounter("delivered_bytes_total", "Size of the delivered files.", s.DeliveredBytes)
