@@ -7,7 +7,7 @@ written again with the same start looks the same, and its acked bytes were then 
 | --- | --- |
 | Copy the basis before each patch | [Tried](bugs/four-finds-of-the-history-check.md): a recording of 21 MB took 427 MB after 30 s, and three tests with a full base never delivered. |
 | Copy it only at the first patch of a range, or above some size | By argument: a logger that rewrites its last block patches a new range each time, and any threshold leaves the loss below it. |
-| Immutable segments | It replaces the delta formats, which this round keeps. |
+| Immutable segments | It replaces the delta formats, which release 0.5.0 keeps. |
 | **Log the bytes that differ** | The log is never larger than the patches that crossed the link, plus about 200 bytes for each increment. |
 
 I had expected to need a budget. A log that the base deletes by itself would be gone before anybody knew of the rewrite, and the bound above makes one unnecessary, so only an operator removes it, like `duplicates/`.

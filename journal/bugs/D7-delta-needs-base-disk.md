@@ -23,7 +23,7 @@ it spreads as far, the base guarantees its basis, expiries are deferred, and it 
 
 **Cost.** Pending versions of edited and grown files count in `unprotected_files` until their ack. `lost-basis` excuses no `protected` file any more.
 
-**Rejected, by argument.** The station could store a replacement for each delta that is still pending after the basis lease of 2 days. With the brief's ack lag of 5 days, every growing file would then travel twice, mostly after its delivery.
+**Rejected, by argument.** The station could store a replacement for each delta that is still pending after the basis lease of 2 days. With an ack lag of 5 days, every growing file would then travel twice, mostly after its delivery.
 
 **Tests.** `TestOnlyAVersionThatSurvivesBothEndsIsProtected` fails without the fix for both kinds of delta, and delivers a whole file and a replacement to a base that has lost its copies. It replaces the expected failure
 `TestProtectedDeltaSurvivesTheLossOfTheStationAndTheBaseDisk`. The tests that began with a `protected` delta now begin with one that is not exposed, and assert the same deliveries.
