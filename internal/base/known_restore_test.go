@@ -81,9 +81,7 @@ func TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor(t *testing.T) {
 	})
 }
 
-// The base warns version_unconfirmed instead, which asks for more than the file needs.
 func TestFileThatWaitsForTheAckOfALostCopyAsksForAConfirmation(t *testing.T) {
-	knownbug.Expect(t, "held-copy-has-the-wrong-warning", "warning history_lost")
 	runRestoreTest(t, func(x restoreFleet) {
 		content := make([]byte, 1_100_000) // too large for x.fast
 		rand.Read(content)
@@ -98,5 +96,10 @@ func TestFileThatWaitsForTheAckOfALostCopyAsksForAConfirmation(t *testing.T) {
 		x.station.Visit(x.base)
 		time.Sleep(3 * time.Second)
 		x.expectWarning("history_lost", true)
+		x.expectWarning("version_unconfirmed", false)
+		x.confirmBase(api.Confirmation{})
+		time.Sleep(3 * time.Second)
+		x.expectOutput("event", string(content))
+		x.expectWarning("history_lost", false)
 	})
 }

@@ -61,7 +61,9 @@ func (s *Store) GetSummary() Summary {
 			summary.UnconfirmedFiles += max(len(file.waitingMembers), 1)
 		}
 	}
-	for first, last := range s.deliveries.ListUndecided().Ranges() {
+	repeats := s.deliveries.ListHeldRepeats()
+	summary.HeldFiles += int(repeats.Len())
+	for first, last := range s.deliveries.ListUndecided().Subtract(repeats).Ranges() {
 		count := int(last.Sequence-first.Sequence) + 1
 		if summary.UnconfirmedFiles += count; !s.deliveries.AwaitsImport(first) {
 			summary.UndecidedFiles += count
@@ -114,6 +116,8 @@ func (s *Store) ListPending(filter history.Filter) []PendingFile {
 			file.secret.Delta != nil && file.secret.Delta.Kind == manifest.DeltaInquiry}
 		if errors.As(file.err, new(dependencyError)) {
 			described.Err = nil
+		} else if errors.Is(file.err, delivery.ErrUndecided) && s.deliveries.ListHeldRepeats().Contains(file.getFileID()) {
+			described.Err = errHeld
 		}
 		pending = append(pending, described)
 	}

@@ -139,6 +139,7 @@ func (p *planner) planContent(d *Delivery) error {
 		return err
 	}
 	if err = p.planDelivery(d, in); err == nil && d.decision == placement.Wait {
+		p.registry.updateHeldRepeats(in)
 		return ErrUndecided
 	}
 	d.mayBeLastCopy = d.decision == placement.DropDuplicate && p.registry.mayBeLastCopy(in.Copies)

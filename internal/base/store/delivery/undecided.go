@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"courier/internal/base/store/idfile"
+	"courier/internal/base/store/placement"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -30,6 +31,7 @@ type undecidedState struct {
 	// Guarded by Registry.mutex.
 	files       custody.IDSet
 	staged      map[manifest.FileID]*Delivery // those of files that have no entry
+	repeats     custody.IDSet                 // the files whose latest plan or review has found a held copy
 	unreviewed  custody.IDSet                 // the rest of the current pass over files
 	needsReview bool                          // another pass must follow
 }
@@ -56,6 +58,24 @@ func (r *Registry) ListUndecided() custody.IDSet {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.undecided.files
+}
+
+// ListHeldRepeats returns the undecided files that have the content of a held row. Its ack or a plain confirmation ends that wait.
+func (r *Registry) ListHeldRepeats() custody.IDSet {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.undecided.repeats.Intersect(r.undecided.files)
+}
+
+// updateHeldRepeats takes the latest input of an undecided, staged file.
+func (r *Registry) updateHeldRepeats(in placement.Input) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if u, id := &r.undecided, in.Candidate.ID; in.AwaitsHeldCopy() {
+		u.repeats = u.repeats.Union(custody.NewIDSet(id))
+	} else if u.repeats.Contains(id) {
+		u.repeats = u.repeats.Subtract(custody.NewIDSet(id))
+	}
 }
 
 // AcceptVersions durably confirms the delivered and the undecided files, and stagedIDs, in place of their stations.
@@ -146,6 +166,7 @@ func (p *planner) reviewFile(id manifest.FileID) (mustWait bool, err error) {
 		return false, nil
 	}
 	in, err := p.readInput(d)
+	r.updateHeldRepeats(in)
 	return in.MustWait(), err
 }
 

@@ -101,7 +101,7 @@ func Decide(in Input) Decision {
 		return DropDuplicate
 	case in.isRepeatedResend() || in.repeatsLatest() && in.isLatestCurrent():
 		return DropDuplicate
-	case in.HasHeldCopy && !in.IsRequested:
+	case in.AwaitsHeldCopy():
 		return Wait
 	case in.awaitsRunOrder():
 		return in.dropIfDelivered(Wait)

@@ -23,9 +23,12 @@ func (in Input) isUncertain() bool {
 	})
 }
 
+// AwaitsHeldCopy reports whether an earlier base may have delivered the candidate under the ID of an open row.
+func (in Input) AwaitsHeldCopy() bool { return in.HasHeldCopy && !in.IsRequested }
+
 // MustWait reports whether the history leaves open if the candidate is a repeat, or the newest version. [Decide] returns [Wait] only then.
 func (in Input) MustWait() bool {
-	return in.HasHeldCopy && !in.IsRequested || in.awaitsRunOrder() || !in.isSuperseded() && in.isUncertain()
+	return in.AwaitsHeldCopy() || in.awaitsRunOrder() || !in.isSuperseded() && in.isUncertain()
 }
 
 // listLatestCopies returns in.Latest and its duplicates, each of which is the same version at another position.
