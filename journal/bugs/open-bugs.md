@@ -153,7 +153,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | `upgrade/restored_station_runs_obsolete_removal_of_pending_push` | [restored-station-runs-obsolete-removal-of-pending-push](restored-station-runs-obsolete-removal-of-pending-push.md) |
 | `upgrade/returned_relay_refuses_settings_before_their_program` | [returned-relay-refuses-settings-before-their-program](returned-relay-refuses-settings-before-their-program.md) |
 | `upgrade/small_file_during_replacement_drops_second_copies` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
-| `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor`, `TestFileThatWaitsForTheAckOfALostCopyAsksForAConfirmation`, `TestScenarioStationKeepsItsAcksOnADiskThatRefusesOverwrites` | [import-finds-after-review](import-finds-after-review.md) |
+| `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor`, `TestScenarioStationKeepsItsAcksOnADiskThatRefusesOverwrites` | [import-finds-after-review](import-finds-after-review.md) |
 | `TestRestoredBaseAddsAReturnedRequestToItsOwn` | [relay-drops-request-of-lost-base](relay-drops-request-of-lost-base.md) |
 | `TestBaseRecognizesItsRecordAfterManyFailedStarts` | [restart-loop-makes-base-hold-files](restart-loop-makes-base-hold-files.md) |
 | `TestUnloadedFileSurvivesACrashOfTheBase` | [field-test-bundles-and-contacts](../field-test-bundles-and-contacts.md) |
