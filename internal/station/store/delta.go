@@ -321,5 +321,8 @@ func (a *acceptance) deriveAcceptance(extents ...manifest.Extent) *acceptance {
 		content.appendSegment(a.File, extent)
 	}
 	in := ingest.NewDerivedInput(a.Context, a.Request, &content, content.sizeBytes, a.Info.ModTime())
-	return &acceptance{Input: in, latest: a.latest, sparesCopies: a.sparesCopies, checkContent: func([sha256.Size]byte) error { return a.FinishReading() }}
+	return &acceptance{
+		Input: in, latest: a.latest, pathTip: a.pathTip, sparesCopies: a.sparesCopies,
+		checkContent: func([sha256.Size]byte) error { return a.FinishReading() },
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/tips"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 	"courier/internal/storage/vfs/vfstest"
@@ -216,6 +217,18 @@ func TestVersionFollowsItsIncrementAfterTheClockIsSetBack(t *testing.T) {
 	f.options.Now = func() time.Time { return testTime }
 	if version := f.acceptContent("a", generateContent("b", 100)); f.HasLaterIncrement(&version.File) {
 		t.Error("HasLaterIncrement = true, so a watch would accept the file again")
+	}
+}
+
+func TestNewChainFollowsTheEarlierOneAfterTheClockIsSetBack(t *testing.T) {
+	f := newFixture(t)
+	f.options.Now = func() time.Time { return testTime.Add(time.Hour) }
+	f.acceptIncrement("a", generateContent("a", 3000))
+	earlier := f.tips.ReadTip(tips.GetName("a"))
+	f.options.Now = func() time.Time { return testTime }
+	f.acceptIncrement("a", generateContent("b", 100))
+	if later := f.tips.ReadTip(tips.GetName("a")); later.Basis == earlier.Basis || later.Version < earlier.Version {
+		t.Errorf("the tip has basis %s and version %d, expected another basis than %s and at least %d", later.Basis, later.Version, earlier.Basis, earlier.Version)
 	}
 }
 

@@ -51,9 +51,11 @@ func isCorrectionOf(sent, watched *history.Entry) bool {
 }
 
 // followsVersion orders an increment and a version of one run, whose IDs come from two sequences. A version has
-// at least the number of the increments before it, and the base may have raised that.
+// at least the number of the increments before it. The base may have raised the number of a restored store's version,
+// and only then does the station's clock decide.
 func followsVersion(increment, version *history.Entry) bool {
-	return increment.Version > version.Version || increment.Version < version.Version && increment.AcceptedAt > version.AcceptedAt
+	mayBeRaised := version.Version > max(increment.Version, restoredVersionGap)
+	return increment.Version > version.Version || mayBeRaised && increment.AcceptedAt > version.AcceptedAt
 }
 
 // restoredVersionGap is half the offset that a restored store adds to its version numbers. No clock causes such a difference.

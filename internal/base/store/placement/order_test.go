@@ -10,14 +10,15 @@ import (
 )
 
 func TestIsNewerOrdersIncrementsAndVersions(t *testing.T) {
-	const part = manifest.FirstPartSequence
+	const part, restored = manifest.FirstPartSequence, 2 * restoredVersionGap
 	describe := func(epoch fleet.Epoch, sequence uint32, version uint64, acceptedAt fleet.Time) *history.Entry {
 		return &history.Entry{ID: manifest.FileID{Station: 7, Epoch: epoch, Sequence: sequence}, Version: version, AcceptedAt: acceptedAt}
 	}
 	for name, test := range map[string]struct{ older, newer *history.Entry }{
 		"two increments":                       {describe(1, part, 5, 9), describe(1, part+1, 5, 8)},
 		"increment after a version":            {describe(1, 3, 5, 9), describe(1, part, 6, 8)},
-		"increment after a raised version":     {describe(1, 3, 99, 8), describe(1, part, 6, 9)},
+		"increment after a raised version":     {describe(1, 3, restored+99, 8), describe(1, part, restored+6, 9)},
+		"higher version of a clock set back":   {describe(1, part, 5, 9), describe(1, 3, 6, 8)},
 		"version after an increment":           {describe(1, part, 5, 8), describe(1, 3, 6, 9)},
 		"version after the clock was set back": {describe(1, part, 5, 9), describe(1, 3, 5, 8)},
 		"version of a later run":               {describe(1, part, 6, 9), describe(2, 3, 5, 8)},
