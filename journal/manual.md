@@ -38,3 +38,6 @@ These still hold. They are too rare, or too close to the implementation, to help
 | scheduler | A station allows for an outage that stops consecutive relays, so spare copies spread over time. It divides files among live paths by 256 MiB or one piece. Only the oldest aged file, or one of 30 days, may take the second half of a disk. A gateway offers ten minutes' worth at a time, and offers vehicles nothing while its uplink is up with a queue below an hour. |
 | scorecard | A backlog counts as growing if its minimum rises, from the second quarter of the offers to the last, by over 10% of the bytes offered in that time. `--tune` merges the workload to about 2,000 files. `bench/routing/fluid_optimum.py` estimates the optimum if a late byte may not meet an early one's deadline. |
 | emulator | `--content` concatenates up to 1 GiB of samples in a cycle. `--speed` divides `rtt_ms`, and adds no round trip under 1 ms. A link goes silent at its end without closing. Packet-level links have no rate adaptation or bursts of loss. |
+| restores | `recover` takes every stopped store on FAT for restored. A base whose work directory is the original is not restored, so a base that moves to another work directory turns the `lineage` in the old one into a copy. It refuses a work directory that another base is using. |
+| restores | A relay that does not know a restored station's lost files must first serve it, and then bring the base's answer to a piece query from after the restore. That station takes no file from before the restore for the newest version of its path. |
+| restores | A file is undecided if a later row has no ack, if a restored station may have lost a later row, or if its station has yet to order two of its runs. Its hook waits too. |
