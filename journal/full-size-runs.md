@@ -189,3 +189,12 @@ All stations finished within a second of each other, so there is no tail: the ba
 A new leader served 1.7 s after the power cut. No file was lost or repeated at the two other members. **`merge-parts` reported one violation in both runs with a cut:** only 852,848 of the 1,001,333 files appeared in the tree of the member that
 returned after 15 s. Its log says that the others had released that content. They keep a tenth of their disks for an absent member, which was 0.8 GB or two seconds of this load, and the harness had taken the files from their trees.
 The promises list that limit, but I did not check it file by file. A run with larger disks would.
+
+# Third series
+
+## Questions
+
+8. *Bytes.* Does the whole reference day keep the rate of 100 GB, and what takes the station over 256 MiB? 62 machines with capped disks.
+9. *Count.* Do three days with a group keep the simulator's latency, now that vehicles keep their stations' acks? How long does each command take during that load? 19 machines.
+10. *Limit.* Does a member that returns from a power cut get every file, and does the burst fit in its minute? 10 machines.
+11. Which of 100,000 new histories, and of 20,000 with a group, break a promise? They take 60,000 CPU seconds each time, and run on the machines of question 9.
