@@ -152,9 +152,13 @@ func TestIdleCodersDoNotReduceTheGrantOfAnEarlierAccount(t *testing.T) {
 		}
 		contacts.Release(sizeBytes)
 	}
-	if err := codec.useCoder(func(*chunkCoder) error { return nil }); err != nil {
-		t.Fatal(err)
+	// The account keeps the memory of one coder as its floor, so only a second one can yield.
+	for _, coder := range []*chunkCoder{codec.takeCoder(), codec.takeCoder()} {
+		if coder != nil {
+			t.Fatal("a new codec has an idle coder, expected none")
+		}
+		codec.returnCoder(new(chunkCoder))
 	}
-	requireCoderCount(budgetBytes-coderBytes, 1)
-	requireCoderCount(budgetBytes-coderBytes+1, 0)
+	requireCoderCount(budgetBytes-2*coderBytes, 2)
+	requireCoderCount(budgetBytes-2*coderBytes+1, 0)
 }
