@@ -246,6 +246,7 @@ func (r *Replica) drainNode(save func(LogChange) error) error {
 			return err
 		}
 	}
+	r.updateRole() // A confirmation that follows its commit changes a match, and nothing else.
 	return nil
 }
 

@@ -264,3 +264,21 @@ func TestOrderedCommandWaitsForTheContentOfAnEarlierOne(t *testing.T) {
 		t.Errorf("the log has the versions %v, expected %v", versions, expected)
 	}
 }
+
+// A confirmation that follows the commit gives the leader nothing to save or to send, but its next heartbeat relies on it.
+func TestImageThatStartsRightAfterALateConfirmationRejoins(t *testing.T) {
+	for seed := range uint64(20) {
+		w, _, _, second := newGroup(t, seed)
+		older := second.disk.clone()
+		w.isolate(second, true, true)
+		w.waitForAck(50)
+		w.isProducing = false
+		w.runTicks(5)
+		w.isolate(second, false, false)
+		w.runUntil("confirmation", 50, func() bool { return len(second.rows) == len(w.rows) })
+		second.crash()
+		second.disk = older
+		second.start()
+		w.requireConvergence()
+	}
+}
