@@ -141,7 +141,10 @@ func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex u
 		m.mutex.Lock()
 		m.copiedCount = 0
 		m.mutex.Unlock()
-		if err := cmp.Or(run.noteOwnNames(header.changeRecords), m.saveNeed(needsChanges, imported.index)); err != nil {
+		if err := m.saveNeed(needsChanges, imported.index); err != nil {
+			return err
+		}
+		if err := run.reviewOwnNames(header.changeRecords, own.need == needsEverything && own.attemptedIndex > 0); err != nil {
 			return err
 		}
 		return run.copyEntries(ctx, entries, run.noteEntry)
@@ -172,6 +175,7 @@ func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex u
 		m.options.Logger.Warn("cannot remove the files that this member has staged", "error", err)
 	}
 	m.setCheckpoint(imported.checkpoint)
+	m.expireBlobsUpTo(imported.last)
 	m.options.Logger.Info("this member has copied the files of another", "bytes", run.totalBytes.Load(), "duration_ms", time.Since(startTime).Milliseconds())
 	return nil
 }
@@ -221,7 +225,8 @@ func (r *importRun) copyEntries(ctx context.Context, entries *response, isSelect
 		}
 		switch {
 		case !isSelected(e):
-		case e.kind == entryTaken && (r.need == needsEverything || r.wasImported[e.computeKey()]): // It may have the only copy of that version.
+		case e.kind == entryTaken && (r.need == needsEverything || r.wasImported[e.computeKey()] || r.layout.findArea(e.name).HasUniqueNames):
+			// It may have the only copy of that version.
 		case e.kind != entryFile:
 			err = r.copyOtherEntry(e)
 		case e.linked != "":
@@ -292,8 +297,8 @@ func (r *importRun) planRequest(ctx context.Context, e *entry) fileRequest {
 		request.offset = e.offset
 	case r.need == needsState && e.command == serial{} && info.Size() == e.sizeBytes: // It keeps its links in the content areas.
 		request.digest, _ = hashPath(ctx, r.fs, r.layout.locate(e.name))
-	// Among the changes, a file of another time is an earlier version, which may have a link in another area.
-	case r.layout.isContent(e.name) && info.Size() == e.sizeBytes && (r.need == needsEverything || info.ModTime().Equal(e.modTime)):
+	// A file of another time is an earlier version, which may have a link in another area, unless it is a foreign copy without times.
+	case r.layout.isContent(e.name) && info.Size() == e.sizeBytes && (info.ModTime().Equal(e.modTime) || r.need == needsEverything && !vfs.MayHaveOtherNames(info)):
 		request.digest, _ = hashPath(ctx, r.fs, r.layout.locate(e.name)) // An unreadable file is replaced.
 	}
 	return request

@@ -1,12 +1,14 @@
 package mirror_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io/fs"
 	"maps"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"courier/internal/base/group/mirror"
 	"courier/internal/storage/vfs"
@@ -116,4 +118,91 @@ func TestMemberWithoutALogComparesOnlyWhatItsTreeMayLack(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestResumedCopyUpdatesTheFilesOfItsFirstAttempt(t *testing.T) {
+	w, expected := newWorld(t), newDisk(t)
+	deliverSmallFiles(t, 2, w.fs, expected)
+	for _, disk := range []vfs.FS{w.fs, expected} {
+		requireSuccess(t, vfs.MkdirAllSynced(disk, "/work/basis", 0o700), vfs.WriteFileAtomic(disk, "/work/basis/1", []byte("start"), 0o600),
+			vfs.MkdirAllSynced(disk, "/work/growing", 0o700), disk.Link("/work/basis/1", "/work/growing/file"))
+	}
+	w.waitUntilCurrent(w.machines...)
+	replaced := w.machines[2]
+	replaced.cutPower(nil)
+	replaced.disk = newDisk(t)
+	replaced.beforeMutation = func(r *run, _ vfs.Op, _ string) {
+		if _, err := replaced.disk.Stat("/work/growing/file"); err == nil {
+			r.isKilled.Store(true)
+		}
+	}
+	replaced.start()
+	waitUntil(t, "the copy has made its link", replaced.run.Load().isKilled.Load)
+	requireSuccess(t, replaced.disk.SyncFileSystem("/"))
+	replaced.cutPower(nil)
+	for _, disk := range []vfs.FS{w.fs, expected} {
+		requireSuccess(t, disk.Remove("/work/growing/file"), disk.Remove("/work/output/0/0"), deliverFile(disk, "/work/output/1/1", 2, []byte("newer")))
+	}
+	replaced.beforeMutation = nil
+	replaced.start()
+	w.compareFiles(expected)
+	walkFiles(replaced.disk, layout.SetAsideDirectory, func(path string, _ fs.FileInfo) { t.Errorf("%s exists, expected nothing to be set aside", path) })
+}
+
+// The first source has no link to the older version, because its uplink has taken that. The member has made its own link before a crash.
+func TestCopyKeepsAVersionThatItsSourceLacks(t *testing.T) {
+	const path, versionPath = "/work/output/file", "/work/versions/2"
+	w := newWorld(t)
+	requireSuccess(t, deliverFile(w.fs, path, 1, []byte("older")))
+	w.waitUntilCurrent(w.machines...)
+	m := w.machines[2]
+	m.cutPower(nil)
+	requireSuccess(t, vfs.MkdirAllSynced(m.disk, "/work/versions", 0o755), m.disk.Link(path, versionPath), deliverFile(w.fs, path, 2, []byte("newer")))
+	w.waitUntilCurrent(w.machines[:2]...)
+	requireSuccess(t, w.machines[0].disk.Remove(versionPath))
+	before, err := m.disk.Stat(versionPath)
+	w.dropLog()
+	m.start()
+	w.waitUntilCurrent(m)
+	after, afterErr := m.disk.Stat(versionPath)
+	if requireSuccess(t, err, afterErr); !vfs.IsSameFile(before, after) {
+		t.Errorf("%s has been placed again", versionPath)
+	}
+}
+
+func TestCopyLeavesTheTimeOfALinkedVersionWithTheSameBytes(t *testing.T) {
+	const path, linkPath = "/work/output/file", "/work/versions/older"
+	w, olderTime := newWorld(t), modTime.AddDate(-1, 0, 0)
+	requireSuccess(t, deliverFile(w.fs, path, 1, []byte("samples")))
+	w.waitUntilCurrent(w.machines...)
+	m := w.machines[2]
+	m.cutPower(nil)
+	requireSuccess(t, vfs.MkdirAllSynced(m.disk, "/work/versions", 0o755), m.disk.Link(path, linkPath), m.disk.Chtimes(path, olderTime), mirror.Reset(m.disk, layout, mirror.TreeCopied))
+	m.start()
+	w.waitUntilCurrent(m)
+	for path, expected := range map[string]time.Time{path: modTime, linkPath: olderTime} {
+		info, err := m.disk.Stat(path)
+		if requireSuccess(t, err); !info.ModTime().Equal(expected) {
+			t.Errorf("%s has the time %v, expected %v", path, info.ModTime(), expected)
+		}
+	}
+}
+
+func TestCopyReleasesTheBlobsOfTheCommandsThatItOvertakes(t *testing.T) {
+	const source = "/work/staging/1"
+	w, content := newWorld(t), generateBytes(1, blobBytes)
+	m := w.machines[2]
+	countBlobs := func() (count int) {
+		walkFiles(m.disk, "/work/group/content", func(path string, _ fs.FileInfo) { count += strings.Count(path, ".blob") })
+		return count
+	}
+	requireSuccess(t, stageFile(w.fs, source, content), w.fs.CopyAhead(source, sha256.Sum256(content)))
+	waitUntil(t, "the member has the blob", func() bool { return countBlobs() == 1 })
+	w.waitUntilCurrent(w.machines...)
+	m.isIsolated.Store(true)
+	deliverSmallFiles(t, 1, w.fs)
+	w.waitUntilCurrent(w.machines[:2]...)
+	w.dropLog()
+	m.isIsolated.Store(false)
+	waitUntil(t, "the member has removed the blob", func() bool { return countBlobs() == 0 })
 }

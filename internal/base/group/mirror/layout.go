@@ -18,6 +18,8 @@ type Area struct {
 	// HasStateLinks marks a content area whose hard links to the other areas show their writes on every member. Such a link
 	// must be removed before its target is removed or replaced.
 	HasStateLinks bool
+	// HasUniqueNames marks a content area in which no name is reused for another file.
+	HasUniqueNames bool
 	// IsRequired marks an area that is never created, because its absence means that its disk is not mounted.
 	IsRequired bool
 	// MayHaveOtherData marks an area that can be a disk with other uses. A copy removes nothing but the content of the

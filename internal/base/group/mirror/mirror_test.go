@@ -143,7 +143,7 @@ func drawChange(random *rand.Rand) func(vfs.FS) error {
 
 func summarizeFiles(t *testing.T, disk vfs.FS) map[string]string {
 	summaries := map[string]string{}
-	for _, root := range []string{"/store", "/work/basis", "/work/output", "/work/versions"} {
+	for _, root := range []string{"/store", "/work/basis", "/work/output", "/work/versions", "/work/growing"} {
 		walkFiles(disk, root, func(path string, info fs.FileInfo) {
 			if path == layout.IntentPath || strings.HasSuffix(path, vfs.TemporarySuffix) && root != "/work/output" {
 				return

@@ -73,20 +73,42 @@ func (r *importRun) listDelivered() {
 	}
 }
 
-// noteOwnNames fills isOwnName from the records of an export's changes.
-func (r *importRun) noteOwnNames(changeRecords [][]byte) error {
+// reviewOwnNames fills isOwnName from the records of an export's changes. isResumed reports an earlier attempt at a copy of
+// everything, which knew no commands. What that has placed, and the group has removed since, is in no entry of the export.
+func (r *importRun) reviewOwnNames(changeRecords [][]byte, isResumed bool) error {
+	isRemoved := map[name]bool{}
 	for _, record := range changeRecords {
 		changes, err := decodeChanges(record)
 		if err != nil {
 			return err
 		}
 		for _, c := range changes {
-			if r.wasImported[(&entry{name: c.name, command: c.command}).computeKey()] {
+			area := r.layout.findArea(c.name)
+			if area == nil || !area.IsContent {
+				continue
+			}
+			if r.wasImported[(&entry{name: c.name, command: c.command}).computeKey()] || isResumed && r.hasImportedOccupant(c.name) {
 				r.isOwnName[c.name] = true
+			}
+			if isResumed && (r.isOwnName[c.name] || area.HasStateLinks) {
+				isRemoved[c.name] = c.offset == offsetRemoved
+			}
+		}
+	}
+	for _, n := range slices.Backward(slices.Sorted(maps.Keys(isRemoved))) {
+		if isRemoved[n] {
+			if err := r.copyOtherEntry(&entry{kind: entryRemoved, name: n}); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// hasImportedOccupant reports whether n has a file that an import has placed without knowing its command.
+func (r *importRun) hasImportedOccupant(n name) bool {
+	info, _ := r.statName(n)
+	return info != nil && r.wasImported[(&entry{name: n, sizeBytes: info.Size(), modTime: info.ModTime()}).computeKey()]
 }
 
 func (e *entry) computeKey() uint64 {

@@ -54,6 +54,8 @@ type contentTable struct {
 	holdCounts  map[serial]int
 	// completeIndex is the last command that every member has, and releaseIndex the last whose content none can ask for.
 	completeIndex, releaseIndex uint64
+	// overtaken is the last command of the latest import. The segments of earlier blobs may never arrive.
+	overtaken serial
 }
 
 func (t *contentTable) markApplied(id serial, index uint64) {
@@ -138,6 +140,13 @@ func (m *Mirror) expireBlob(id serial) {
 	if _, isUnused := m.contents.unusedBlobs[id]; isUnused {
 		m.contents.unusedBlobs[id] = time.Time{}
 	}
+}
+
+// expireBlobsUpTo also covers those that are still being fetched.
+func (m *Mirror) expireBlobsUpTo(last serial) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.contents.overtaken = last
 }
 
 // unlinkBlobs leaves delivered files with one link each. It keeps as many of their blobs open as it can afford, and gives
@@ -320,7 +329,8 @@ func (m *Mirror) takeReleased(budgetBytes int64) (segments []*segment, blobs []s
 		}
 	}
 	for _, id := range slices.Collect(maps.Keys(t.unusedBlobs)) {
-		if id.term < m.durable.last.term || time.Since(t.unusedBlobs[id]) > unusedBlobLifetime && t.holdCounts[id] == 0 {
+		isExpired := time.Since(t.unusedBlobs[id]) > unusedBlobLifetime || !id.isAfter(t.overtaken)
+		if id.term < m.durable.last.term || isExpired && t.holdCounts[id] == 0 {
 			blobs = append(blobs, id)
 			delete(t.unusedBlobs, id)
 			delete(t.blobs, id)

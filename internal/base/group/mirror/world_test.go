@@ -25,7 +25,8 @@ var layout = mirror.Layout{
 		{Name: "store", Path: "/store", IsRequired: true, MayHaveOtherData: true},
 		{Name: "basis", Path: "/work/basis"},
 		{Name: "output", Path: "/work/output", IsContent: true, IsRequired: true, HasStateLinks: true},
-		{Name: "versions", Path: "/work/versions", IsContent: true},
+		{Name: "versions", Path: "/work/versions", IsContent: true, HasUniqueNames: true},
+		{Name: "growing", Path: "/work/growing", IsContent: true, HasStateLinks: true},
 	},
 	LocalPaths: []string{"/store/local"}, Directory: "/work/group", SetAsideDirectory: "/work/set-aside", IntentPath: "/store/intents",
 }
@@ -56,6 +57,8 @@ type machine struct {
 	// beforeMutation, unless nil, is read at a start.
 	beforeMutation func(r *run, op vfs.Op, path string)
 	run            atomic.Pointer[run] // nil while the machine is off
+	// isIsolated keeps commands and content from the machine.
+	isIsolated atomic.Bool
 }
 
 type run struct {
@@ -176,7 +179,9 @@ func (m *machine) getProgress() (progress mirror.Progress) {
 
 func (m *machine) followLog(r *run) {
 	for ; r.lifetime.Err() == nil; time.Sleep(time.Millisecond) {
-		m.feedLog(r)
+		if !m.isIsolated.Load() {
+			m.feedLog(r)
+		}
 	}
 }
 
@@ -241,7 +246,7 @@ func (w *world) Propose(ctx context.Context, command, description []byte, _ bool
 			return ctx.Err()
 		}
 		isConfirmed = !isPartitioned && slices.ContainsFunc(w.listFollowers(), func(m *machine) (hasContent bool) {
-			return len(description) == 0 || m.use(func(r *run) {
+			return len(description) == 0 || !m.isIsolated.Load() && m.use(func(r *run) {
 				err := r.FetchContent(r.lifetime, description)
 				if hasContent = err == nil; errors.Is(err, mirror.ErrDamagedContent) {
 					r.ReportDamage(ctx, w.leader.id, description)
