@@ -208,6 +208,9 @@ func (t *chainTable) updateView(c *chain, isLoaded bool) {
 	c.isDamaged = c.isDamaged && c.entry.ID == state.Entry.ID
 	c.entry = state.Entry
 	c.entry.ID.Station = c.id.Station
+	if c.entry.PathKey() != key { // Its file was renamed, and updateLink has yet to move the link.
+		c.location = ""
+	}
 	c.incrementID = state.IncrementID
 	c.isPinned = isPinned
 	c.isBlocking = c.isBlocking && isPinned

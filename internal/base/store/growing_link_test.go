@@ -24,3 +24,26 @@ func TestGrowingFileGetsNoLinkThatIsTooLongToRemove(t *testing.T) {
 		t.Errorf("ListGrowing() = %+v, expected a location with 100 bytes", files)
 	}
 }
+
+func TestRenamedGrowingFileIsNeverListedWithItsEarlierLink(t *testing.T) {
+	var x *fixture
+	var listed []GrowingFile
+	x = newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, path string) error {
+		if path == growingFileName && op == vfs.OpRemove {
+			listed = append(listed, x.store.ListGrowing(history.Filter{})...)
+		}
+		return nil
+	}), "/")
+	chain := newSourceChain(0)
+	x.sendFiles(chain.addIncrement(100))
+	x.sendFiles(chain.addIncrement(100).withEdit(func(f *sourceFile) { f.Path = "renamed" }))
+	listed = append(listed, x.store.ListGrowing(history.Filter{})...)
+	for _, file := range listed {
+		if expected := "/growing/north/" + file.Path; file.Location != expected {
+			t.Errorf("%s has the location %s, expected %s", file.Path, file.Location, expected)
+		}
+	}
+	if len(listed) == 0 || listed[len(listed)-1].Path != "renamed" {
+		t.Errorf("ListGrowing() = %+v, expected the renamed file", listed)
+	}
+}
