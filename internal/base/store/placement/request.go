@@ -18,10 +18,17 @@ func IsRequested(in Input, isAgain bool, requested custody.IDSet) bool {
 	})
 }
 
-// repeatsAnswer reports whether the candidate resends recorded, which was written after the last request for its version.
+// repeatsAnswer reports whether the candidate resends recorded or an earlier duplicate, and recorded was written after the
+// last request for its version.
 // A station of release 0.1.0 does not mark its answer as a resend. A restored base may have lost a later request.
 func (in Input) repeatsAnswer(recorded *history.Entry, requested custody.IDSet) bool {
-	return !in.WasRestored && in.Candidate.ResendOf == recorded.ID && recorded.Outcome == history.Delivered && !recorded.IsResend() &&
+	isResent := in.Candidate.ResendOf == recorded.ID || slices.ContainsFunc(in.Copies, func(other *history.Entry) bool {
+		return other.ID == in.Candidate.ResendOf && other.Outcome == history.Duplicate && other.SettledAt < recorded.SettledAt &&
+			slices.ContainsFunc(in.Copies, func(first *history.Entry) bool {
+				return first.Outcome == history.Delivered && requested.Contains(first.ID)
+			})
+	})
+	return !in.WasRestored && isResent && recorded.Outcome == history.Delivered && !recorded.IsResend() &&
 		slices.ContainsFunc(in.Copies, func(other *history.Entry) bool { return requested.Contains(other.ID) })
 }
 
