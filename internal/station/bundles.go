@@ -54,6 +54,8 @@ func (s *Service) limitBundlingPolicy(state *node.State) bundling.Policy {
 		isServing := len(profile.Stations) == 0 || slices.Contains(profile.Stations, s.Identity.ID)
 		if profile.Role == fleet.RoleRelay && isServing && !state.Scheduler.IsMissing(id) {
 			policy = policy.LimitToRelay(profile.Usage.QuotaBytes)
+		} else if profile.Role == fleet.RoleBase {
+			policy = policy.LimitToBase(profile.Usage.QuotaBytes)
 		}
 	}
 	return policy.LimitToContacts(state.Scheduler.Visits())

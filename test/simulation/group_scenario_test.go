@@ -52,3 +52,16 @@ func TestScenarioRestartedLeaderSuppliesAMemberBehindItsLog(test *testing.T) {
 		})
 	}
 }
+
+func TestScenarioBundleFitsASmallBase(test *testing.T) {
+	defer func(previous uint64) { *firstSeed = previous }(*firstSeed)
+	*firstSeed = 6 // No file travels alone, and a bundle can have 8 members.
+	runScenario(test, []feature{featureBundles, featureSmallBase}, func(t *trial) {
+		station := t.stations[0]
+		t.runContactRound(time.Second)
+		t.runContactRound(time.Second)
+		for number := range 8 {
+			station.sendVersion(station.newSource("sent", ""), newIncompressibleContent(number, t.getMaxFileBytes()-1000))
+		}
+	})
+}

@@ -63,8 +63,15 @@ func NewPolicy() Policy {
 
 // LimitToRelay returns p for a station that has a relay of capacityBytes. It may be applied for each relay in any order.
 func (p Policy) LimitToRelay(capacityBytes int64) Policy {
+	return p.limitToShare(capacityBytes, relayShareDivisor)
+}
+
+// LimitToBase returns p for a base that can stage capacityBytes. It refuses a larger bundle, although each member would fit.
+func (p Policy) LimitToBase(capacityBytes int64) Policy { return p.limitToShare(capacityBytes, 2) }
+
+func (p Policy) limitToShare(capacityBytes, divisor int64) Policy {
 	if capacityBytes >= MinRelayBytes {
-		p.MaxBundleBytes = min(p.MaxBundleBytes, capacityBytes/relayShareDivisor)
+		p.MaxBundleBytes = min(p.MaxBundleBytes, capacityBytes/divisor)
 		p.MaxMemberBytes = min(p.MaxMemberBytes, p.MaxBundleBytes/2)
 	}
 	return p
