@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/base/group"
 	"courier/internal/push/desired"
 	"courier/test/promises/rules"
 	"courier/test/promises/workload"
@@ -142,18 +144,19 @@ func (m *machine) makeRequest() {
 
 var requestEndpoint = api.Endpoint[api.FileRequest, []rules.FileLine](api.RequestEndpoint)
 
-func (t *trial) requestFile(request api.FileRequest, file rules.FileKey) []rules.FileLine {
+// requestFile also reports whether a leader has lost its term during the request, which its successor may still commit.
+func (t *trial) requestFile(request api.FileRequest, file rules.FileKey) (lines []rules.FileLine, isDeposed bool) {
 	request.FileQuery = api.FileQuery{Station: file.Station, Pattern: api.Path(file.Path)}
 	lines, err := requestEndpoint.Call(context.Background(), t.base.getClient(), request)
 	t.trace.addEvent("request %s of %s (standing: %t): %d files, error %v", request.Action, file.Path, request.IsStanding, len(lines), err)
-	return lines
+	return lines, err != nil && strings.Contains(err.Error(), group.ErrNotLeader.Error())
 }
 
 // requestResend asks for the newest version of s that the base knows.
 func (t *trial) requestResend(s *source) {
-	lines := t.requestFile(api.FileRequest{Action: api.RequestResend}, s.getNewest().FileKey)
+	lines, isDeposed := t.requestFile(api.FileRequest{Action: api.RequestResend}, s.getNewest().FileKey)
 	// A restored base cannot say which version it has asked for.
-	isUnknown := len(lines) == 0 && t.base.mayHaveFailed() || slices.ContainsFunc(lines, func(line rules.FileLine) bool { return line.SHA256 == "" })
+	isUnknown := isDeposed || len(lines) == 0 && t.base.mayHaveFailed() || slices.ContainsFunc(lines, func(line rules.FileLine) bool { return line.SHA256 == "" })
 	isRecorded := map[rules.FileKey]bool{}
 	for _, version := range s.versions {
 		isRequested := slices.ContainsFunc(lines, func(line rules.FileLine) bool { return line.GetKey() == version.FileKey })

@@ -122,7 +122,7 @@ func TestScenarioGrownFileIsExpedited(test *testing.T) {
 			file := station.sendIncrement(large)
 			id := station.waitForVersion()
 			tiny.visitInOrder(station, t.base)
-			lines := t.requestFile(api.FileRequest{Action: api.RequestExpedite, IsStanding: isStanding}, file.getNewest().FileKey)
+			lines, _ := t.requestFile(api.FileRequest{Action: api.RequestExpedite, IsStanding: isStanding}, file.getNewest().FileKey)
 			t.requireCondition(len(lines) > 0, "the request selects no file")
 			tiny.visitInOrder(t.base, station)
 			large.visitInOrder(station)

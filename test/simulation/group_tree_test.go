@@ -64,6 +64,11 @@ type deliveryPath struct {
 	path string
 }
 
+type fileLink struct {
+	path  string
+	inode uint64
+}
+
 // memberTree is what has appeared in one member's tree.
 type memberTree struct {
 	// The member is applying commandIndex, or with isCopy copying the files up to it.
@@ -74,6 +79,8 @@ type memberTree struct {
 	inodes                 map[string]uint64
 	scannedDisk, imageDisk *vfs.Memory
 	byInode                map[uint64]*groupDelivery
+	// byLink keeps the delivery of a name whose inode a copy has since attributed to a later one.
+	byLink map[fileLink]*groupDelivery
 	// shown has the inode under which each has appeared, and newestIndexes the last command of each path of the output.
 	shown         map[deliveryPath]uint64
 	newestIndexes map[string]uint64
@@ -82,7 +89,7 @@ type memberTree struct {
 
 func newMemberTree() *memberTree {
 	return &memberTree{
-		commandIndex: math.MaxUint64, isCopy: true,
+		commandIndex: math.MaxUint64, isCopy: true, byLink: map[fileLink]*groupDelivery{},
 		byInode: map[uint64]*groupDelivery{}, shown: map[deliveryPath]uint64{}, newestIndexes: map[string]uint64{}, isTaken: map[*groupDelivery]bool{},
 	}
 }
@@ -90,7 +97,13 @@ func newMemberTree() *memberTree {
 func (t *memberTree) clone() *memberTree {
 	copied := *t
 	copied.byInode, copied.shown, copied.newestIndexes, copied.isTaken = maps.Clone(t.byInode), maps.Clone(t.shown), maps.Clone(t.newestIndexes), maps.Clone(t.isTaken)
+	copied.byLink = maps.Clone(t.byLink)
 	return &copied
+}
+
+// findDelivery returns nil for an inode that has not appeared.
+func (t *memberTree) findDelivery(path string, inode uint64) *groupDelivery {
+	return cmp.Or(t.byLink[fileLink{path, inode}], t.byInode[inode])
 }
 
 // ObserveCommand implements daemon.GroupHost.
@@ -132,7 +145,7 @@ func (m *machine) recordTree() {
 	for _, root := range []string{outputDirectory, versionsDirectory} {
 		walkFiles(m.disk, root, func(path string, info fs.FileInfo) {
 			inode := vfs.GetStamp(info).Inode
-			if inodes[path] = inode; t.shown[deliveryPath{t.byInode[inode], path}] == inode {
+			if inodes[path] = inode; t.shown[deliveryPath{t.findDelivery(path, inode), path}] == inode {
 				return
 			}
 			if content, err := vfs.ReadFile(m.disk, path); err == nil {
@@ -143,7 +156,7 @@ func (m *machine) recordTree() {
 	}
 	for path, inode := range t.inodes {
 		if m.disk != t.scannedDisk && inodes[path] != inode { // A power loss has undone it, and no program has taken it.
-			delete(t.shown, deliveryPath{t.byInode[inode], path})
+			delete(t.shown, deliveryPath{t.findDelivery(path, inode), path})
 			delete(t.newestIndexes, path)
 		}
 	}
@@ -167,18 +180,23 @@ func (g *baseGroup) findCopied(key appearanceKey, commandIndex uint64) *groupDel
 func (m *machine) identifyUnchangedFiles() {
 	t := m.tree
 	for path, inode := range t.inodes {
+		if strings.HasPrefix(path, versionsDirectory) {
+			t.byLink[fileLink{path, inode}] = t.findDelivery(path, inode)
+		}
+	}
+	for path, inode := range t.inodes {
 		if d := t.byInode[inode]; d != nil && strings.HasPrefix(path, outputDirectory) {
 			t.byInode[inode] = cmp.Or(m.trial.group.findCopied(d.key, t.commandIndex), d)
 		}
 	}
 	for path, inode := range t.inodes {
-		t.shown[deliveryPath{t.byInode[inode], path}] = inode
+		t.shown[deliveryPath{t.findDelivery(path, inode), path}] = inode
 	}
 }
 
 func (m *machine) identifyDelivery(path string, key appearanceKey, inode uint64) *groupDelivery {
 	t, g := m.tree, m.trial.group
-	if d := t.byInode[inode]; d != nil {
+	if d := t.findDelivery(path, inode); d != nil {
 		return d
 	}
 	if d := g.findCopied(key, t.commandIndex); d != nil && t.isCopy {
@@ -200,7 +218,7 @@ func (m *machine) recordAppearance(path string, key appearanceKey, inode uint64)
 	} else if !key.inVersions && d.commandIndex < t.newestIndexes[path] {
 		g.requireSuccess(fmt.Errorf("%s of command %d follows that of command %d at member %s", path, d.commandIndex, t.newestIndexes[path], m.memberKey.Name))
 	}
-	t.byInode[inode], t.shown[deliveryPath{d, path}], t.newestIndexes[path] = d, inode, d.commandIndex
+	t.byInode[inode], t.shown[deliveryPath{d, path}], t.newestIndexes[path] = cmp.Or(t.byInode[inode], d), inode, d.commandIndex
 	if !d.recordedPaths[path] {
 		d.recordedPaths[path], g.byKey[key] = true, append(g.byKey[key], keyedDelivery{d, t.commandIndex})
 		g.recordEvent(rules.AppearanceEvent{FileKey: key.FileKey, InVersions: key.inVersions, Inode: d.number})
@@ -270,7 +288,7 @@ func (g *baseGroup) listDifferences(files member.Files) (differences error) {
 		for _, path := range slices.Sorted(maps.Keys(contents[index])) {
 			for otherIndex, other := range g.members {
 				expected, actual := contents[index][path], contents[otherIndex][path]
-				if actual == nil && !other.mayLack(path, m.tree.byInode[m.tree.inodes[path]]) || actual != nil && countDifferentBytes(actual, expected) > g.flipCounts[path] {
+				if actual == nil && !other.mayLack(path, m.tree.findDelivery(path, m.tree.inodes[path])) || actual != nil && countDifferentBytes(actual, expected) > g.flipCounts[path] {
 					differences = errors.Join(differences, fmt.Errorf("%s has %d bytes at member %s (exists: %t), and %d at member %s",
 						path, len(actual), other.memberKey.Name, actual != nil, len(expected), m.memberKey.Name))
 				}

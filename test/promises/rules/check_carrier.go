@@ -94,6 +94,9 @@ func (c *checker) isAckedCarrier(id *idState) bool {
 // may not have listed all members of a carrier, but it has logged them.
 func (c *checker) wasAckedBy(id *idState, index int) bool {
 	hasAllMembers := len(id.members) == 0 || id.hasLoggedMembers || id.members[0].file != nil && !c.hasStationLostStore(id.members[0].file)
+	if id.mayLackOwnAck && id.members[0].file != nil && c.hasStationLostStore(id.members[0].file) {
+		return false // The next leader lacks the staged pieces, and no station can send them again or expire the bundle.
+	}
 	return hasAllMembers && id.wasAckedBetween(c.getNode(RoleBase).lossIndex, index)
 }
 

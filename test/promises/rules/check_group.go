@@ -1,5 +1,7 @@
 package rules
 
+import "slices"
+
 // TermEvent says that a member of a base group has started the base. Staged pieces are only on the member that has
 // received them, so the rules forget those that the base has listed. They still require the relays to keep theirs.
 type TermEvent struct{}
@@ -9,5 +11,11 @@ func (TermEvent) applyTo(c *checker) {
 	for id, line := range lines {
 		line.PieceIndexes = nil
 		lines[id] = line
+	}
+	isAckUnlisted := func(member *idState) bool { return member.baseAckIndex == 0 }
+	for _, id := range c.ids {
+		if id.hasLoggedMembers && len(id.listUnsettledMembers(c.index)) == 0 && slices.ContainsFunc(id.members, isAckUnlisted) {
+			id.mayLackOwnAck = true
+		}
 	}
 }

@@ -118,6 +118,8 @@ type idState struct {
 	// hasLoggedMembers reports a bundle with a [BundleEvent], and replacementIndex is that of its first [BundleExpiryEvent].
 	hasLoggedMembers bool
 	replacementIndex int
+	// mayLackOwnAck reports a bundle whose leader may have stopped between the deliveries of its members and its own ack.
+	mayLackOwnAck bool
 	// protectingID is the payload on whose protection the station has relied when it expired a bundle of this member.
 	protectingID *idState
 	// payloadBytes is the size that relays list, or 0.
