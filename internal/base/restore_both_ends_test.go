@@ -3,6 +3,7 @@ package base_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"courier/internal/api"
 	"courier/internal/config"
@@ -80,6 +81,26 @@ func TestMemberOfARunWithoutAContactNeedsNoOperatorAtARestoredBase(t *testing.T)
 		x.sendText("event", "1")
 		x.station.Restart()
 		x.answerRequests()
+		x.expectOutput("event", "1")
+	})
+}
+
+// The lost store has cleared the file, and its export has not left it.
+func TestClearedWatchedFileNeedsNoOperatorAfterBothRestores(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		x.requireSuccess(x.station.Disk.Mkdir("/watched", 0o700), vfs.WriteFileAtomic(x.station.Disk, "/watched/event", []byte("1"), 0o600))
+		x.station.RestartWith(func(settings *config.Config) { settings.Watches = []config.Watch{{Directory: "/watched", Prefix: "."}} })
+		x.scanWatches()
+		time.Sleep(time.Minute) // The idle station saves its unoffered files.
+		x.station.Restart()
+		x.backUpNode(x.base)()
+		x.carryRequests()
+		x.backUpNode(x.station)()
+		for range 2 {
+			x.scanWatches()
+			x.answerRequests()
+		}
+		x.expectWarning("version_unconfirmed", false)
 		x.expectOutput("event", "1")
 	})
 }

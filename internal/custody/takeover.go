@@ -160,6 +160,26 @@ func (l *Ledger) SubtractCleared(takeover TakeoverID, files IDSet) IDSet {
 	return files
 }
 
+// SelectClearedBacklog returns those of files that station has cleared for takeover, and that precede the new files of that answer.
+func (l *Ledger) SelectClearedBacklog(takeover TakeoverID, station fleet.NodeID, files IDSet) IDSet {
+	var backlog IDSetBuilder
+	for _, record := range l.listFactsAbout(KindClearance, station) {
+		if clearance := record.Body.(*Clearance); clearance.Takeover == takeover {
+			for first, last := range clearance.Files.SelectFiles().Ranges() {
+				if !clearance.endsRun(last) {
+					backlog.AddRange(first, int(last.Sequence-first.Sequence)+1)
+				}
+			}
+		}
+	}
+	return files.Intersect(backlog.Build())
+}
+
+// endsRun reports whether id is the last possible version of the answering run.
+func (c *Clearance) endsRun(id manifest.FileID) bool {
+	return id.Epoch == c.Epoch && id.Sequence == manifest.FirstPartSequence-1
+}
+
 // TakeoverAnswer is what the facts of one station answer to the latest takeover.
 type TakeoverAnswer struct {
 	Takeover     TakeoverID
@@ -181,7 +201,7 @@ func (l *Ledger) GetTakeoverAnswer(station fleet.NodeID) (answer TakeoverAnswer)
 		if clearance := record.Body.(*Clearance); clearance.Takeover == latest.ID() {
 			answer.HasClearance = true
 			for first, last := range clearance.Files.SelectFiles().Ranges() {
-				if last.Epoch == clearance.Epoch && last.Sequence == manifest.FirstPartSequence-1 {
+				if clearance.endsRun(last) {
 					answer.FirstNewIDs = append(answer.FirstNewIDs, first)
 				}
 			}

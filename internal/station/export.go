@@ -130,8 +130,9 @@ func (s *Service) planExport(request exportRequest) store.ExportOptions {
 	s.Node.WithState(func(state *node.State) {
 		recorded := state.Ledger.GetRecorded(request.takeover, s.Identity.ID)
 		options.Files = state.Ledger.SubtractCleared(request.takeover, known.Subtract(recorded.Files))
-		if options.WasRestored && len(s.watchers) > 0 { // Their hooks may wait for [export.Chunk.Unchanged].
-			options.Files = options.Files.Union(known.Intersect(recorded.Unarchived).Subtract(options.Vouched))
+		if options.WasRestored && len(s.watchers) > 0 { // These files or their hooks may wait for [export.Chunk.Unchanged].
+			cleared := state.Ledger.SelectClearedBacklog(request.takeover, s.Identity.ID, known.Subtract(state.Ledger.Settled()))
+			options.Files = options.Files.Union(known.Intersect(recorded.Unarchived).Union(cleared).Subtract(options.Vouched))
 		}
 		options.MaxChunkBytes = min(maxExportChunkBytes, s.limitBundlingPolicy(state).MaxBundleBytes)
 		// As the oldest payload it needs no room beside it on a relay, which may be full of files that wait for it.
