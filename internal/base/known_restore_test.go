@@ -103,3 +103,18 @@ func TestFileThatWaitsForTheAckOfALostCopyAsksForAConfirmation(t *testing.T) {
 		x.expectWarning("history_lost", false)
 	})
 }
+
+func TestLateRecordOfTheLostBaseBeginsNoSecondTakeover(t *testing.T) {
+	knownbug.Expect(t, "late-record-repeats-takeover", "warning history_lost")
+	runRestoreTest(t, func(x restoreFleet) {
+		restore := x.backUpNode(x.base)
+		x.base.Restart()
+		x.slow.Visit(x.base) // Only this relay hears of the lost base's last run.
+		restore()
+		x.answerRequests()
+		x.confirmBase(api.Confirmation{})
+		x.base.Restart()
+		x.slow.Visit(x.base)
+		x.expectWarning("history_lost", false)
+	})
+}
