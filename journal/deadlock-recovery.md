@@ -54,3 +54,7 @@ the free space completes neither. Only eviction or another relay ends that state
 
 In 22117 (lost sources), stranded pieces leave the carriers room for 4 more, and each pending file lacks 7 or more. The search expects a delivery because it
 overlooks that both carriers hold the same 3 pieces. `TestFilesBesideStrandedPiecesArriveOnceThoseAreExpired` pins that fleet.
+
+Seed 79 (two stations, two stages) is of the same kind, and was traced later. Three of 11 pieces of one station's file reached the only feeder, of 20 MiB, and a carrier of 17 MiB. Only then did the feeder
+meet the other station, whose older file has 14 pieces, and take all of it. The feeder has room for 2 more pieces and the carrier for 13, which completes neither. The search disables
+[replacement](bugs/E8-full-relays-deadlock.md), with which every file arrives (`TestReplacementEndsDeadlocksFromLongerSearches/79`).

@@ -63,7 +63,7 @@ func TestReplacementEndsTwoStationDeadlock(t *testing.T) {
 }
 
 func TestReplacementEndsDeadlocksFromLongerSearches(t *testing.T) {
-	for _, seed := range []uint64{11099, 22147} {
+	for _, seed := range []uint64{79, 11099, 22147} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			newFaultedFleet(t, fleetShape{2, 2, false}, seed, progressPolicyNames[seed%3]).requireDeliveryByReplacement()
 		})
