@@ -24,6 +24,8 @@ Vehicles now keep their acks, which are at most those of the whole fleet (`custo
 
 ### Open
 
+[Relays behind relays](relays-behind-relays.md) has since fixed all three.
+
 - **B stops serving A's station at each visit of its own** (`isFormerStation`), so it gets that station's records only while it has its pieces. A request then waits in a fleet of any size
   (`custody/request_waits_behind_relay_of_other_station`), and an archival record in a large one (`custody/archival_waits_behind_relay_of_other_station`). B could keep the stations of each recently met relay
   that has a longer path. That was not tried. It widens the subscriptions, so `count` must be measured with it.

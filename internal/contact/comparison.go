@@ -49,11 +49,6 @@ func (c *Contact) decodeHello(hello helloMessage) (err error) {
 	return err
 }
 
-// notePrefixes subscribes the peer to the acks that free its cut pieces, which no holdings show.
-func (c *Contact) notePrefixes(m capacityMessage) {
-	c.node.WithState(func(*node.State) { c.peerSummary.AddPrefixes(m.Prefixes) })
-}
-
 func (c *Contact) handleComparison(m comparisonMessage) (err error) {
 	c.node.WithState(func(s *node.State) {
 		var answer []byte

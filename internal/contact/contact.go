@@ -437,7 +437,6 @@ func (c *Contact) handleControl(ctx context.Context, m message) error {
 	case comparisonMessage:
 		return c.handleComparison(m)
 	case capacityMessage:
-		c.notePrefixes(m)
 		c.handleCapacity(m)
 	case withholdingMessage:
 		c.ration.peerWithholds = true

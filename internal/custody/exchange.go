@@ -126,13 +126,9 @@ func (s *Summary) SendsAllStationsFirst() bool {
 }
 
 // QueueAllStations compares the facts of all stations once. [Ledger.ListMissing] otherwise sends only those of the
-// stations that concern the contact. In a large fleet, most contacts compare only the expiries.
+// stations that concern the contact.
 func (s *Summary) QueueAllStations() {
-	kinds := stationFactKinds
-	if !s.needsAllStations() {
-		kinds = []Kind{KindExpiry}
-	}
-	for _, kind := range kinds {
+	for _, kind := range stationFactKinds {
 		s.exchange.queuedSections = append(s.exchange.queuedSections, section{sectionAllStations, fleet.NodeID(kind)})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"courier/internal/fleet"
-	"courier/internal/format/piece"
 )
 
 // This file has the rules by which a node of a large fleet hears of, and keeps, only its neighborhood. There a relay
@@ -51,32 +50,11 @@ func (l *Ledger) isOwnOrCarried(station fleet.NodeID) bool {
 	return f != nil && f.hasHoldings() || slices.Contains(l.listOwnStations(), station)
 }
 
-// AddPrefixes notes that the peer has cut pieces, and therefore needs the facts of their stations.
-func (s *Summary) AddPrefixes(prefixes []piece.Prefix) {
-	for _, prefix := range prefixes {
-		s.addCarriedStation(prefix.File.Station)
-	}
-}
-
 func (s *Summary) addCarriedStation(station fleet.NodeID) {
 	x := s.exchange
 	if x != nil && station != 0 && x.receiverRole == fleet.RoleRelay && x.ledger.IsLargeFleet() && !x.takesHints(station) && len(x.carriedStations) < 2*MaxStationCount {
 		x.carriedStations[station], x.plannedRevision = true, 0
 	}
-}
-
-// needsAllStations reports whether the peer gets the acks and other facts of stations that do not concern it. In a large fleet,
-// a gateway and a relay without a station do, because they may be asked for any, and so does a base that may have lost some.
-func (s *Summary) needsAllStations() bool {
-	switch x, l := s.exchange, s.exchange.ledger; {
-	case !l.IsLargeFleet():
-		return true
-	case x.receiverRole == fleet.RoleBase:
-		return l.self.isGateway() || len(l.listOwnStations()) == 0 || l.GetTakeover() != nil
-	case x.isReceiverGateway:
-		return x.isUplink()
-	}
-	return len(s.stations) == 0
 }
 
 // selectThirdReports removes from the reports of a third node a those that peer can do without: a relay's profile
@@ -102,8 +80,7 @@ func (l *Ledger) selectThirdReports(reports []*Record, a *author, peer *Summary)
 
 // PruneHints makes a relay or a station of a large fleet forget the hints about the stations that it neither serves nor
 // carries, and the old reports of the nodes that concern none of those and that it has not met recently. A peer sends
-// them again when they are needed. It acts at most every six hours. Acks stay: the relay that handed over a file
-// may have no other source of its ack, and does not offer that file again.
+// them again when they are needed. It acts at most every six hours.
 func (l *Ledger) PruneHints(now fleet.Time) {
 	if !l.IsLargeFleet() || len(l.listOwnStations()) == 0 || max(now-l.prunedAt, l.prunedAt-now) < pruneIntervalSeconds {
 		return

@@ -38,19 +38,19 @@ func (f largeFleet) acknowledgeEveryStation(t *testing.T, epoch fleet.Epoch) {
 	runContact(t, f.gateway, f.base)
 }
 
-func TestContactOfAVehicleDoesNotGrowWithALargeFleet(t *testing.T) {
-	var recordCounts []int
-	for _, stationCount := range []int{maxMediumFleetCount + 1, 3 * maxMediumFleetCount} {
-		f := buildLargeFleet(t, stationCount)
-		runContact(t, f.relays[0], f.gateway)
-		f.acknowledgeEveryStation(t, 3)
-		recordCounts = append(recordCounts, len(runContact(t, f.relays[0], f.gateway).sent))
-		if !f.relays[0].IsSettled(manifest.FileID{Station: firstTestStationID, Epoch: 3}) {
-			t.Errorf("%d stations: the vehicle lacks the ack of its station", stationCount)
+func TestEveryRelayOfALargeFleetCarriesEveryAckAndRepeatsNone(t *testing.T) {
+	f := buildLargeFleet(t, 3*maxMediumFleetCount)
+	f.acknowledgeEveryStation(t, 3)
+	for _, pair := range [][2]*Ledger{{f.relays[0], f.gateway}, {f.relays[1], f.relays[0]}} {
+		runContact(t, pair[0], pair[1])
+		for _, station := range f.stations {
+			if id := (manifest.FileID{Station: station.self.id, Epoch: 3}); !pair[0].IsSettled(id) {
+				t.Fatalf("relay %s lacks the ack of %s", pair[0].self.id, id)
+			}
 		}
-	}
-	if !slices.Equal(recordCounts, []int{2, 2}) {
-		t.Errorf("the contacts carry %v records, expected one ack in each direction", recordCounts)
+		if sent := runContact(t, pair[0], pair[1]).sent; len(sent) > 0 {
+			t.Errorf("a repeated contact of relay %s carries %d records, expected 0", pair[0].self.id, len(sent))
+		}
 	}
 }
 
@@ -117,18 +117,6 @@ func TestFormerHolderIsNotPartOfAContact(t *testing.T) {
 	runContact(t, f.gateway, f.base)
 	if runContact(t, f.relays[0], f.gateway); f.relays[0].GetProfile(holder.self.id) != nil || f.gateway.authorByID[holder.self.id].findFeed(firstTestStationID) == nil {
 		t.Error("the station's relay has got the former holder's profile, or the gateway never had its holdings")
-	}
-}
-
-func TestCutPieceSubscribesARelayToItsAck(t *testing.T) {
-	f := buildLargeFleet(t, maxMediumFleetCount+1)
-	id := manifest.FileID{Station: f.stations[1].self.id, Epoch: 3}
-	f.acknowledgeEveryStation(t, id.Epoch)
-	c := runContact(t, f.gateway, f.relays[0])
-	hadAck := f.relays[0].IsSettled(id)
-	c.peers[0].AddPrefixes([]piece.Prefix{{ID: piece.ID{File: id}}})
-	if c.exchangeRecords(); hadAck || !f.relays[0].IsSettled(id) {
-		t.Errorf("the relay has the ack before and after it lists the cut piece: %t and %t, expected only after", hadAck, f.relays[0].IsSettled(id))
 	}
 }
 

@@ -159,7 +159,6 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | `TestUnloadedFileSurvivesACrashOfTheBase` | [field-test-bundles-and-contacts](../field-test-bundles-and-contacts.md) |
 | `TestWildcardAuthorityCoversEveryPort`, `TestFirstMarkerLeavesWhenASecondSetReplacesAMember` | [archive-trial](../archive-trial.md) |
 | `TestUsedUpBudgetRefillsAtAStationThatIsMostlySwitchedOff`, `links/released_station_on_link_gives_relays_nothing`, `links/unanswered_peer_address_exceeds_link_budget` | [metered-links-as-an-operator](metered-links-as-an-operator.md) |
-| `custody/archival_waits_behind_relay_of_other_station`, `custody/push_result_waits_behind_relay_of_other_station`, `custody/request_waits_behind_relay_of_other_station`, `custody/reassigned_relay_of_large_fleet_brings_no_ack` | [operator-check-of-a-large-fleet](../operator-check-of-a-large-fleet.md) |
 
 ## Without a test that fails
 

@@ -155,10 +155,6 @@ func (l *link) countBytes(controlBytes, payloadBytes int64) {
 func (l *link) sendPeerState(receiver *endpoint) {
 	state := scheduler.PeerState{Usage: receiver.getUsage(), Prefixes: receiver.store.listPrefixes()}
 	l.sendControl(peerStateBytes + prefixBytes*len(state.Prefixes))
-	receiver.peer.peerSummary.AddPrefixes(state.Prefixes)
-	if len(state.Prefixes) > 0 {
-		receiver.peer.gossipedRevision = 0
-	}
 	receiver.peer.contact.UpdatePeer(state)
 }
 
