@@ -130,18 +130,18 @@ type answerWriter struct {
 	maxBytes             int
 	facts, feeds         []byte
 	factCount, feedCount int
-	isListed             map[sectionItem]bool
+	isListed             map[*feed]bool
+	// counters is the buffer of addFeed.
+	counters counterSet
 }
 
 func (l *Ledger) answerQuestion(q question, x *exchange) []byte {
-	var (
-		digests = make([]uint64, len(q.sections))
-		items   = make([][]sectionItem, len(q.sections))
-	)
+	digests, itemCounts, items := make([]uint64, len(q.sections)), make([]int, len(q.sections)), sectionItemPool.takeBuffer()
 	l.visitSections(q.sections, direction{x.receiver, x.sender, x.senderRole}, func(index int, item sectionItem) {
-		digests[index], items[index] = digests[index]+item.computeDigest(), append(items[index], item)
+		digests[index], itemCounts[index], items = digests[index]+item.computeDigest(), itemCounts[index]+1, append(items, item)
 	})
-	w := answerWriter{ledger: l, maxBytes: min(maxAnswerBytes, maxContactAnswerBytes-x.answeredBytes), isListed: map[sectionItem]bool{}}
+	defer sectionItemPool.returnBuffer(items)
+	w := answerWriter{ledger: l, maxBytes: min(maxAnswerBytes, maxContactAnswerBytes-x.answeredBytes), isListed: map[*feed]bool{}}
 	for _, asked := range q.feeds {
 		if a := l.authorByID[asked.node]; a != nil && a.findFeed(asked.station) != nil {
 			w.addFeed(sectionItem{author: a, feed: a.findFeed(asked.station)}, true)
@@ -149,11 +149,12 @@ func (l *Ledger) answerQuestion(q question, x *exchange) []byte {
 	}
 	bitmap := make([]byte, (len(q.sections)+7)/8)
 	for index := range q.sections {
-		if digests[index] == q.digests[index] {
+		sectionItems := items[:itemCounts[index]]
+		if items = items[len(sectionItems):]; digests[index] == q.digests[index] {
 			bitmap[index/8] |= 1 << (index % 8)
 			continue
 		}
-		for _, item := range items[index] {
+		for _, item := range sectionItems {
 			if item.fact == nil {
 				w.addFeed(item, len(item.feed.entries) <= maxListedCounterCount)
 			} else if len(w.facts)+len(w.feeds) < w.maxBytes { // Few facts are in two sections.
@@ -170,17 +171,17 @@ func (l *Ledger) answerQuestion(q question, x *exchange) []byte {
 func (w *answerWriter) addFeed(item sectionItem, listsCounters bool) {
 	a, f := item.author, item.feed
 	listed := feedListing{author: a.id, incarnation: a.incarnation, station: f.station, isRefused: f.station != 0 && w.ledger.isRefusing(a)}
-	if w.isListed[item] || len(f.entries) == 0 && !listed.isRefused || len(w.facts)+len(w.feeds) >= w.maxBytes {
+	if len(f.entries) == 0 && !listed.isRefused || w.isListed[f] || len(w.facts)+len(w.feeds) >= w.maxBytes {
 		return
 	}
 	if f.station == 0 && a.hasRole(fleet.RoleRelay) && w.ledger.IsLargeFleet() {
 		listed.profileTime = a.profile.Time
 	}
-	if w.isListed[item] = true; listsCounters {
+	if w.isListed[f] = true; listsCounters {
 		// A range takes at most 18 bytes, so the answer fits a frame.
 		const maxRangeCount = (MaxRecordBytes - maxAnswerBytes) / 20
-		listed.counters = f.listCounters()
-		listed.counters = listed.counters[:min(len(listed.counters), maxRangeCount)]
+		w.counters = f.listCounters(w.counters)
+		listed.counters = w.counters[:min(len(w.counters), maxRangeCount)]
 	} else {
 		listed.head = &feedHead{f.getHighestCounter(), f.digest}
 	}

@@ -28,20 +28,15 @@ func (s counterSet) getHighest() uint64 {
 
 // addRange may modify s, as append does.
 func (s counterSet) addRange(added counterRange) counterSet {
+	if len(s) == 0 || max(added.first, 1)-1 > s.getHighest() {
+		return append(s, added)
+	}
 	start := sort.Search(len(s), func(i int) bool { return s[i].last >= max(added.first, 1)-1 })
 	end := sort.Search(len(s), func(i int) bool { return max(s[i].first, 1)-1 > added.last })
 	if start < end {
 		added = counterRange{min(added.first, s[start].first), max(added.last, s[end-1].last)}
 	}
 	return slices.Replace(s, start, end, added)
-}
-
-// addCounter may modify s, as append does.
-func (s counterSet) addCounter(counter uint64) counterSet {
-	if len(s) == 0 || counter > s.getHighest() && counter-s.getHighest() > 1 {
-		return append(s, counterRange{counter, counter})
-	}
-	return s.addRange(counterRange{counter, counter})
 }
 
 // maxEncodedCounter leaves room for the flag of appendCounterSet.
@@ -62,8 +57,10 @@ func appendCounterSet(b []byte, s counterSet) []byte {
 }
 
 // readCounterSet reverses appendCounterSet for a set of at most maxRangeCount ranges.
-func readCounterSet(d *wire.Decoder, maxRangeCount int) (s counterSet) {
-	for count := d.ReadBoundedCount(maxRangeCount); count > 0 && d.Err() == nil; count-- {
+func readCounterSet(d *wire.Decoder, maxRangeCount int) counterSet {
+	count := d.ReadBoundedCount(maxRangeCount)
+	s := slices.Grow(counterSet(nil), min(count, maxListedCounterCount))
+	for ; count > 0 && d.Err() == nil; count-- {
 		head := d.ReadBounded(2*(maxEncodedCounter-s.getHighest()) + 1)
 		r := counterRange{first: s.getHighest() + head/2}
 		if r.last = r.first; head%2 == 1 {

@@ -144,7 +144,7 @@ func (l *Ledger) TakeQuestion(peer *Summary) []byte {
 		x.isReady = true
 		return nil
 	}
-	asked := &askedQuestion{revision: l.revision}
+	asked := &askedQuestion{revision: l.revision, items: askedItemPool.takeBuffer()}
 	asked.sections, x.queuedSections = takeSections(x.queuedSections)
 	feedCount := min(len(x.queuedFeeds), maxQuestionFeedCount)
 	asked.feeds, x.queuedFeeds = x.queuedFeeds[:feedCount:feedCount], x.queuedFeeds[feedCount:]
@@ -208,6 +208,7 @@ func (l *Ledger) applyAnswer(d *wire.Decoder, peer *Summary) {
 			cursor.syncedRevision = max(cursor.syncedRevision, asked.revision)
 		}
 	}
+	askedItemPool.returnBuffer(asked.items)
 	for range d.ReadCount() {
 		peer.facts[factID(d.ReadUint64())] = true
 	}
@@ -246,9 +247,7 @@ func (l *Ledger) applyFeedListing(listed feedListing, peer *Summary) {
 	if listed.isRefused {
 		cursor.refusedRevision = l.revision
 	}
-	for _, r := range listed.counters {
-		peer.addKnownRange(cursor, r)
-	}
+	peer.addKnownRanges(cursor, listed.counters)
 	if listed.head != nil && cursor.syncedRevision == 0 && !cursor.awaitsCounters {
 		cursor.head, cursor.counter = listed.head, max(cursor.counter, listed.head.counter)
 		if f := a.findFeed(listed.station); f != nil && a.incarnation == listed.incarnation {

@@ -50,10 +50,13 @@ func (f *feed) removeRecord(record *Record) {
 	for f.entries[index].record != record { // A faulty author may repeat a counter.
 		index--
 	}
-	if f.digest -= mixBits(record.Version.Counter); index < len(f.entries)/2 { // Acks remove the oldest entries first.
+	switch f.digest -= mixBits(record.Version.Counter); {
+	case len(f.entries) == 1: // Most feeds are those of former holders.
+		f.entries = nil
+	case index < len(f.entries)/2 && len(f.entries) > maxListedCounterCount: // Acks remove the oldest entries first.
 		copy(f.entries[1:], f.entries[:index])
 		f.entries[0], f.entries = feedEntry{}, f.entries[1:]
-	} else {
+	default:
 		f.entries = slices.Delete(f.entries, index, index+1)
 	}
 }
@@ -88,9 +91,11 @@ func (f *feed) getHighestCounter() uint64 {
 	return 0
 }
 
-func (f *feed) listCounters() (counters counterSet) {
-	for record := range f.iterateRecords {
-		counters = counters.addCounter(record.Version.Counter)
+// listCounters overwrites buffer, which may be nil.
+func (f *feed) listCounters(buffer counterSet) counterSet {
+	counters := buffer[:0]
+	for _, entry := range f.entries {
+		counters = counters.addRange(counterRange{entry.record.Version.Counter, entry.record.Version.Counter})
 	}
 	return counters
 }

@@ -31,7 +31,7 @@ func (l *Ledger) Summarize() *Summary {
 		cursor := &authorCursor{incarnation: a.incarnation}
 		for _, f := range a.feeds[:min(len(a.feeds), maxFeedCount)] {
 			listed := feed{entries: f.entries[:min(len(f.entries), remainingCount)]}
-			counters := listed.listCounters()
+			counters := listed.listCounters(nil)
 			cursor.feeds = append(cursor.feeds, &feedCursor{station: f.station, counter: counters.getHighest(), known: counters})
 			remainingCount, s.knownRangeCount = remainingCount-len(listed.entries), s.knownRangeCount+len(counters)
 		}

@@ -10,20 +10,31 @@ import (
 
 // chunkHolders has every node's [Holdings] of one chunk, in the order of their arrival.
 type chunkHolders struct {
-	records []*Record
-	// authors is parallel to records, so that a search reads no record.
+	holdings []*Holdings
+	// authors is parallel to holdings, so that a search reads none of those.
 	authors []fleet.NodeID
 	// outlines is nil until a record is compacted.
 	outlines *outlineTable
 }
 
-// ListHolders returns every node's [Holdings] of a chunk, including this node's. The slice is
-// immutable: a change of the chunk replaces it.
-func (l *Ledger) ListHolders(chunk Chunk) []*Record {
-	if holders := l.holders[chunk]; holders != nil {
-		return holders.records
+// ListHolders returns the records of [Ledger.IterateHoldings], in a new slice.
+func (l *Ledger) ListHolders(chunk Chunk) (records []*Record) {
+	for _, holdings := range l.IterateHoldings(chunk) {
+		records = append(records, holdings.record)
 	}
-	return nil
+	return records
+}
+
+// IterateHoldings yields every node's [Holdings] of a chunk, including this node's. The ledger must not change meanwhile.
+func (l *Ledger) IterateHoldings(chunk Chunk) iter.Seq2[fleet.NodeID, *Holdings] {
+	return func(yield func(fleet.NodeID, *Holdings) bool) {
+		holders := l.holders[chunk]
+		for index := 0; holders != nil && index < len(holders.authors); index++ {
+			if !yield(holders.authors[index], holders.holdings[index]) {
+				return
+			}
+		}
+	}
 }
 
 // HeldChunks iterates, in no fixed order, over the chunks that have holders.
@@ -31,17 +42,17 @@ func (l *Ledger) HeldChunks() iter.Seq[Chunk] { return maps.Keys(l.holders) }
 
 // GetHoldings returns what a node stores of a chunk, or nil.
 func (l *Ledger) GetHoldings(node fleet.NodeID, chunk Chunk) *Holdings {
-	if record := l.findHoldings(node, chunk); record != nil {
-		return record.Body.(*Holdings)
+	if holders := l.holders[chunk]; holders != nil {
+		if index := slices.Index(holders.authors, node); index >= 0 {
+			return holders.holdings[index]
+		}
 	}
 	return nil
 }
 
 func (l *Ledger) findHoldings(node fleet.NodeID, chunk Chunk) *Record {
-	if holders := l.holders[chunk]; holders != nil {
-		if index := slices.Index(holders.authors, node); index >= 0 {
-			return holders.records[index]
-		}
+	if holdings := l.GetHoldings(node, chunk); holdings != nil {
+		return holdings.record
 	}
 	return nil
 }
@@ -57,7 +68,7 @@ func (l *Ledger) ensureHolders(chunk Chunk) *chunkHolders {
 
 // releaseHolders forgets a chunk that has no holder.
 func (l *Ledger) releaseHolders(chunk Chunk) {
-	if len(l.ListHolders(chunk)) == 0 {
+	if holders := l.holders[chunk]; holders != nil && len(holders.authors) == 0 {
 		delete(l.holders, chunk)
 	}
 }
@@ -65,12 +76,11 @@ func (l *Ledger) releaseHolders(chunk Chunk) {
 // indexHoldings replaces the holdings of node with added, which may be nil.
 func (l *Ledger) indexHoldings(node fleet.NodeID, chunk Chunk, added *Record) {
 	holders := l.ensureHolders(chunk)
-	records := append(make([]*Record, 0, len(holders.records)+1), holders.records...)
 	if index := slices.Index(holders.authors, node); index >= 0 {
-		records, holders.authors = slices.Delete(records, index, index+1), slices.Delete(holders.authors, index, index+1)
+		holders.holdings, holders.authors = slices.Delete(holders.holdings, index, index+1), slices.Delete(holders.authors, index, index+1)
 	}
-	if holders.records = records; added != nil {
-		holders.records, holders.authors = append(records, added), append(holders.authors, node)
+	if added != nil {
+		holders.holdings, holders.authors = append(holders.holdings, added.Body.(*Holdings)), append(holders.authors, node)
 	}
 	l.releaseHolders(chunk)
 }
@@ -95,7 +105,10 @@ func (l *Ledger) compactHoldings(record *Record) *Record {
 	if !isHoldings || record.isCompact() {
 		return record
 	}
-	return record.compact(l.ensureHolders(holdings.Chunk).ensureOutlines().shareOutlines(holdings))
+	stored := *holdings
+	l.ensureHolders(holdings.Chunk).ensureOutlines().shareOutlines(&stored)
+	stored.record = record.compact(&stored)
+	return stored.record
 }
 
 func (h *chunkHolders) ensureOutlines() *outlineTable {

@@ -44,19 +44,22 @@ func readChunk(d *wire.Decoder) Chunk {
 // A relay has this record from each other holder of its files, so it takes at most two bytes for a file with
 // consecutive indexes. [Record.Encode] derives the signed bytes from it again.
 type Holdings struct {
-	Chunk Chunk
+	// The fields that a plan reads of every holder come first, so that they share cache lines.
+	offsets piece.IndexSet
+	// entries has an element for each of offsets, or a single one that applies to all.
+	entries []holdingEntry
+	levels  [LevelCount]piece.IndexSet
 
+	irregular []irregularHolding
+	outlines  *[ChunkSize]Outline // by offset
+	// record is the compact one of which this is the body, or nil.
+	record *Record
+	Chunk  Chunk
 	// maxOffset is the highest offset in this or any earlier version. Once every file up to it is
 	// settled, all versions are obsolete, so the record can be dropped without a tombstone.
 	maxOffset uint8
 	// sharesOutlines is true if outlines belongs to a ledger.
 	sharesOutlines bool
-	offsets        piece.IndexSet
-	levels         [LevelCount]piece.IndexSet
-	// entries has an element for each of offsets, or a single one that applies to all.
-	entries   []holdingEntry
-	irregular []irregularHolding
-	outlines  *[ChunkSize]Outline // by offset
 }
 
 // holdingEntry is count consecutive indexes from first. If count is 0, first is an index into Holdings.irregular.
@@ -198,11 +201,17 @@ func (h *Holdings) AddHoldings(files []Holding) *Holdings {
 	var byOffset [ChunkSize]Holding
 	var chunk Chunk
 	if h != nil {
-		chunk, files = h.Chunk, slices.AppendSeq(slices.Clip(files), h.All())
+		chunk = h.Chunk
 	}
-	for _, file := range files {
+	addFile := func(file Holding) {
 		file.Indexes = file.Indexes.Union(byOffset[file.Offset].Indexes)
 		byOffset[file.Offset] = file
+	}
+	for _, file := range files {
+		addFile(file)
+	}
+	for file := range h.All() {
+		addFile(file)
 	}
 	return NewHoldings(chunk, slices.DeleteFunc(byOffset[:], func(file Holding) bool { return file.Indexes.IsEmpty() }))
 }

@@ -107,14 +107,18 @@ func (s IDSet) ContainsAll(other IDSet) bool {
 }
 
 // SelectChunk returns the offsets of the IDs of s that are in chunk.
-func (s IDSet) SelectChunk(chunk Chunk) (offsets piece.IndexSet) {
+func (s IDSet) SelectChunk(chunk Chunk) piece.IndexSet {
+	return s.getRanges(chunk.Station).selectChunk(chunk)
+}
+
+func (a rangeList) selectChunk(chunk Chunk) (offsets piece.IndexSet) {
 	first, last := chunk.FileID(0), chunk.FileID(ChunkSize-1)
-	for _, r := range s.getRanges(chunk.Station).skipBefore(first) {
+	for _, r := range a.skipBefore(first) {
 		if r.first.Compare(last) > 0 {
 			break
 		}
 		low, high := max(r.first.Sequence, first.Sequence), min(r.lastSequence, last.Sequence)
-		offsets = offsets.Union(piece.NewIndexRange(uint8(low-first.Sequence), int(high-low)+1))
+		offsets = offsets.Union(indexesBelow[high-first.Sequence+1].Subtract(indexesBelow[low-first.Sequence]))
 	}
 	return offsets
 }
@@ -211,14 +215,28 @@ func (g *growingSet) addAll(files IDSet) {
 				continue
 			}
 		}
-		if g.isShared {
-			g.stations, g.isShared = slices.Clone(g.stations), false
-		}
-		if isFound {
+		if g.prepareChange(); isFound {
 			g.stations[index] = added
 		} else {
 			g.stations = slices.Insert(g.stations, index, added)
 		}
+	}
+}
+
+// shareRanges replaces the ranges of their station with ranges, if they are equal.
+func (g *growingSet) shareRanges(ranges rangeList) {
+	if len(ranges) == 0 {
+		return
+	}
+	if index, isFound := g.findStation(ranges.getStation()); isFound && !ranges.isIdentical(g.stations[index]) && slices.Equal(ranges, g.stations[index]) {
+		g.prepareChange()
+		g.stations[index] = ranges
+	}
+}
+
+func (g *growingSet) prepareChange() {
+	if g.isShared {
+		g.stations, g.isShared = slices.Clone(g.stations), false
 	}
 }
 

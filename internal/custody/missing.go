@@ -14,7 +14,9 @@ import (
 func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 	m := listing{ledger: l, peer: peer}
 	l.collectForgotten(peer)
-	for _, selected := range m.selectTopics() {
+	topics := m.selectTopics(topicPool.takeBuffer())
+	defer topicPool.returnBuffer(topics)
+	for _, selected := range topics {
 		if selected.kind != 0 {
 			m.facts = peer.appendMissingFacts(m.facts, l.listFactsAbout(selected.kind, selected.node))
 		} else {
@@ -80,7 +82,8 @@ type listing struct {
 }
 
 // selectTopics returns the changed topics that the peer has a use for, in ascending order, and advances the peer's cursors.
-func (m *listing) selectTopics() (topics []topic) {
+// topics is an empty buffer.
+func (m *listing) selectTopics(topics []topic) []topic {
 	l, peer := m.ledger, m.peer
 	cursor := peer.logCursor
 	if peer.logCursor = l.changes.getEnd(); !peer.IsBacklogged {
@@ -118,10 +121,13 @@ func (m *listing) selectTopics() (topics []topic) {
 func (m *listing) addFeed(selected topic) {
 	l, peer := m.ledger, m.peer
 	a := l.authorByID[selected.node]
-	if a == nil || a.findFeed(selected.station) == nil {
+	if a == nil {
 		return
 	}
 	f := a.findFeed(selected.station)
+	if f == nil {
+		return
+	}
 	if f.station == 0 && peer.exchange != nil {
 		peer.exchange.planNeighbors(a)
 	}

@@ -54,18 +54,16 @@ type outlineTable struct {
 	known    piece.IndexSet
 }
 
-// shareOutlines returns a copy of h that refers to the table, or h if the two disagree on a file.
-func (t *outlineTable) shareOutlines(h *Holdings) *Holdings {
+// shareOutlines makes h refer to the table, unless the two disagree on a file.
+func (t *outlineTable) shareOutlines(h *Holdings) {
 	for offset := range h.offsets.Intersect(t.known).All() {
 		if t.outlines[offset] != h.outlines[offset] {
-			return h
+			return
 		}
 	}
 	for offset := range h.offsets.Subtract(t.known).All() {
 		t.outlines[offset] = h.outlines[offset]
 	}
 	t.known = t.known.Union(h.offsets)
-	shared := *h
-	shared.outlines, shared.sharesOutlines = &t.outlines, true
-	return &shared
+	h.outlines, h.sharesOutlines = &t.outlines, true
 }

@@ -61,8 +61,8 @@ func (l *Ledger) ListHeldExports(station fleet.NodeID) (ids []manifest.FileID) {
 		if first := chunk.FileID(0); first.Station != station || !first.IsExport() {
 			continue
 		}
-		for _, record := range holders.records {
-			for holding := range record.Body.(*Holdings).All() {
+		for _, holdings := range holders.holdings {
+			for holding := range holdings.All() {
 				ids = append(ids, chunk.FileID(holding.Offset))
 			}
 		}

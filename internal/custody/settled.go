@@ -19,6 +19,18 @@ func (l *Ledger) CountUnsettlings() uint64 { return l.unsettledCount }
 // IsSettled reports whether id has an ack or an expiry.
 func (l *Ledger) IsSettled(id manifest.FileID) bool { return l.settled.Contains(id) }
 
+// ShareAcks makes the ledger refer to the memory of other for the stations of the acks in records, if both have the same files
+// delivered. It changes no content. Each ledger of a simulation would otherwise have its own union of every station's segments.
+func (l *Ledger) ShareAcks(other *Ledger, records []*Record) {
+	for _, record := range records {
+		if record.kind == KindAck {
+			ranges := other.delivered.getRanges(record.subject)
+			l.delivered.shareRanges(ranges)
+			l.settled.shareRanges(ranges)
+		}
+	}
+}
+
 // WatchSettled calls watcher with the files that each ack or expiry adds to [Ledger.Settled], before
 // the watchers of [Ledger.Watch]. watcher must not modify the ledger.
 func (l *Ledger) WatchSettled(watcher func(added IDSet)) {
@@ -50,6 +62,9 @@ func (l *Ledger) settleFiles(files IDSet) {
 // listHintsAbout returns, each once, at least the holdings and catalogues that name a file in ranges.
 func (l *Ledger) listHintsAbout(ranges rangeList) (records []*Record) {
 	station := ranges.getStation()
+	if l.hintCounts[station] == 0 {
+		return nil
+	}
 	maxChunkCount := len(l.holders)
 	if a := l.authorByID[station]; a != nil {
 		maxChunkCount += len(a.subjectHints)

@@ -109,6 +109,18 @@ func (s *Summary) addKnownRange(cursor *feedCursor, added counterRange) {
 	}
 }
 
+// addKnownRanges calls addKnownRange for each range of counters, which it may retain.
+func (s *Summary) addKnownRanges(cursor *feedCursor, counters counterSet) {
+	if len(cursor.known) == 0 && s.knownRangeCount+len(counters) <= maxKnownCount {
+		cursor.known, cursor.counter = counters, max(cursor.counter, counters.getHighest())
+		s.knownRangeCount += len(counters)
+		return
+	}
+	for _, r := range counters {
+		s.addKnownRange(cursor, r)
+	}
+}
+
 // findCursor returns nil if there is none.
 func (s *Summary) findCursor(author, station fleet.NodeID) *feedCursor {
 	if cursor := s.authors[author]; cursor != nil {

@@ -185,7 +185,7 @@ func (c *Contact) setReservation(r reservation) {
 func (s *Scheduler) getCoverage(header manifest.Header, f *File, now fleet.Time) (covered piece.IndexSet, requiredCount int) {
 	requiredCount = int(header.K)
 	if f != nil {
-		covered, requiredCount = f.Indexes, requiredCount+int(f.extraCount)
+		covered, requiredCount = f.Indexes, requiredCount+int(s.inventory.extraCounts[f])
 	}
 	if s.config.Role != fleet.RoleBase {
 		base := s.GetBaseHolding(header.ID)

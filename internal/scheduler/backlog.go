@@ -32,7 +32,7 @@ func (s *Scheduler) publishBacklogOrder(now fleet.Time) {
 // Bulk files are expected to wait.
 func (s *Scheduler) hasUnsentFile(start, end fleet.Time) bool {
 	for f := range s.Files() {
-		if f.AcceptedAt > start && f.AcceptedAt < end && f.issued.IsEmpty() && f.Priority != manifest.PriorityBulk && !s.hasHolder(f) {
+		if f.AcceptedAt > start && f.AcceptedAt < end && s.inventory.getIssued(f).IsEmpty() && f.Priority != manifest.PriorityBulk && !s.hasHolder(f) {
 			return true
 		}
 	}

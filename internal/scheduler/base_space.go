@@ -274,7 +274,7 @@ func (f *File) countStoredBytes() int64 { return int64(f.Indexes.Len()) * f.Piec
 
 func (s *Scheduler) isEvictable(f *File, isForCompletion bool) bool {
 	isArriving := len(s.reservingContacts[f.ID]) > 0
-	if isArriving || f.Indexes.Len() >= int(f.K)+int(f.extraCount) {
+	if isArriving || f.Indexes.Len() >= int(f.K)+int(s.inventory.extraCounts[f]) {
 		return false
 	}
 	state := s.baseSpace.observeProgress(f)

@@ -43,8 +43,9 @@ func (c *Contact) replaceParity(f *File, transfer *Transfer, parity, unheld piec
 		transfer.Indexes, parity, unheld = transfer.Indexes.Subtract(released).Union(data), parity.Subtract(released), unheld.Subtract(data)
 		return released
 	}
-	unissued := unheld.Subtract(f.issued).TakeLowest(parity.Len())
-	f.issued = f.issued.Subtract(exchange(unissued)).Union(unissued)
+	issued := c.scheduler.inventory.getIssued(f)
+	unissued := unheld.Subtract(issued).TakeLowest(parity.Len())
+	c.scheduler.inventory.setIssued(f, issued.Subtract(exchange(unissued)).Union(unissued))
 	for _, other := range c.scheduler.contacts {
 		waiting, isPlanned := other.offered[f.ID]
 		if other == c || !isPlanned || other.peer.Role != fleet.RoleRelay || !parity.Subtract(waiting.candidates.Subtract(waiting.Indexes)).IsEmpty() {
@@ -67,7 +68,7 @@ func (c *Contact) NoteCutPiece(id piece.ID) {
 func (c *Contact) ReturnUnsent(transfer Transfer, sent piece.IndexSet) {
 	offered, isOffered := c.offered[transfer.Header.ID]
 	if f := c.scheduler.inventory.find(transfer.Header.ID); isOffered && f != nil && c.peer.Role == fleet.RoleRelay {
-		f.issued = f.issued.Subtract(offered.Indexes.Subtract(sent).Subtract(c.prefixes[f.ID]))
+		c.scheduler.inventory.returnIssued(f, offered.Indexes.Subtract(sent).Subtract(c.prefixes[f.ID]))
 		if offered.IsPrimary && sent.Len() < offered.Count {
 			c.promoteTransfer(f)
 		}

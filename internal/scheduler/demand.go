@@ -71,14 +71,15 @@ func (c *Contact) selectIndexes(f *File, candidates piece.IndexSet, count int) p
 	if s.config.Role != fleet.RoleStation {
 		return resumed.Union(s.selectRarest(f, candidates, count))
 	}
-	if f.issued.IsEmpty() {
-		f.issued = s.estimateIssuedIndexes(f)
+	issued := s.inventory.getIssued(f)
+	if issued.IsEmpty() {
+		issued = s.estimateIssuedIndexes(f)
 	}
-	if candidates.Subtract(f.issued).Len() < count {
-		f.issued = piece.IndexSet{}
+	if candidates.Subtract(issued).Len() < count {
+		issued = piece.IndexSet{}
 	}
-	selected := resumed.Union(s.selectRarest(f, candidates.Subtract(f.issued), count))
-	f.issued = f.issued.Union(selected)
+	selected := resumed.Union(s.selectRarest(f, candidates.Subtract(issued), count))
+	s.inventory.setIssued(f, issued.Union(selected))
 	return selected
 }
 

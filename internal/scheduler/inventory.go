@@ -13,19 +13,20 @@ import (
 // allIndexes is what a station can produce of a source.
 var allIndexes = piece.NewIndexRange(0, math.MaxUint8+1)
 
-// File is an unsettled file of which the node stores the source or some pieces.
+// File is an unsettled file of which the node stores the source or some pieces. It takes 80 bytes and has no pointer, so
+// what only a station or the base needs is in [inventory].
 type File struct {
 	manifest.Header
 	// Indexes are the pieces that the node can send. They are empty once the file is removed.
 	Indexes piece.IndexSet
 
-	// issued is what a station has given to relays since it last ran out of fresh indexes.
-	issued     piece.IndexSet
-	extraCount uint8
-	outline    custody.Outline
+	outline custody.Outline
 	// manifestBytes is 0 until [Scheduler.SetManifestBytes] reports a large manifest.
 	manifestBytes uint16
 }
+
+// ChunkFiles are the files of the inventory in one chunk.
+type ChunkFiles = custody.ChunkMap[*File]
 
 // Outline returns what the node's holdings say about the file.
 func (f *File) Outline() custody.Outline { return f.outline }
@@ -47,11 +48,10 @@ func (s *Scheduler) AddPieces(header manifest.Header, indexes piece.IndexSet) {
 		s.addCarriedStation(header.ID.Station)
 		s.noteAddedFile(f)
 	}
-	f.Indexes = f.Indexes.Union(indexes)
+	s.inventory.setIndexes(f, f.Indexes.Union(indexes))
 	if s.GetPriority(f) == manifest.PriorityUrgent {
 		s.urgentArrivalCount++
 	}
-	s.inventory.markDirty(f)
 	s.reconsiderFile(f)
 }
 
@@ -61,8 +61,7 @@ func (s *Scheduler) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 	if f == nil {
 		return
 	}
-	s.inventory.markDirty(f)
-	if f.Indexes = f.Indexes.Subtract(indexes); f.Indexes.IsEmpty() {
+	if s.inventory.setIndexes(f, f.Indexes.Subtract(indexes)); f.Indexes.IsEmpty() {
 		s.inventory.remove(f)
 		s.scan.changeCount++
 	}
@@ -73,8 +72,8 @@ func (s *Scheduler) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 // RequireExtraPieces makes the base pull k+count pieces of a file.
 func (s *Scheduler) RequireExtraPieces(id manifest.FileID, count int) {
 	if f := s.inventory.find(id); f != nil {
-		f.extraCount = uint8(min(count, math.MaxUint8))
-		s.inventory.markDirty(f)
+		s.inventory.extraCounts[f] = uint8(min(count, math.MaxUint8))
+		s.inventory.markDirty(s.inventory.findChunk(f))
 		s.allowRetries(nil)
 	}
 }
@@ -99,9 +98,9 @@ func (s *Scheduler) FileCount() int { return s.inventory.fileCount }
 // Files iterates over the inventory in ascending order of ID.
 func (s *Scheduler) Files() iter.Seq[*File] { return s.inventory.all }
 
-// Chunks iterates over the inventory by chunk, in ascending order. The array is indexed by offset.
-func (s *Scheduler) Chunks() iter.Seq2[custody.Chunk, *[custody.ChunkSize]*File] {
-	return func(yield func(custody.Chunk, *[custody.ChunkSize]*File) bool) {
+// Chunks iterates over the inventory by chunk, in ascending order.
+func (s *Scheduler) Chunks() iter.Seq2[custody.Chunk, *ChunkFiles] {
+	return func(yield func(custody.Chunk, *ChunkFiles) bool) {
 		for _, chunk := range s.inventory.chunks {
 			if !yield(chunk.id, &chunk.files) {
 				return
@@ -115,6 +114,8 @@ type inventory struct {
 	chunks      []*fileChunk // ascending by ID
 	chunkByID   map[custody.Chunk]*fileChunk
 	dirtyChunks []*fileChunk
+	// extraCounts has the arguments of [Scheduler.RequireExtraPieces].
+	extraCounts map[*File]uint8
 	fileCount   int
 	// completeBytes is the space that k pieces of every file would occupy.
 	completeBytes int64
@@ -123,28 +124,44 @@ type inventory struct {
 }
 
 type fileChunk struct {
-	id        custody.Chunk
-	files     [custody.ChunkSize]*File
-	fileCount int
+	id    custody.Chunk
+	files ChunkFiles
+	// issued is what a station has given to relays since it last ran out of fresh indexes.
+	issued custody.ChunkMap[piece.IndexSet]
+	// incomplete has the files with fewer than k pieces.
+	incomplete piece.IndexSet
 	// minStartBytes is the least result of estimateStartBytes so far.
 	minStartBytes int64
 	isDirty       bool
 }
 
-func (c *fileChunk) listHoldings() []custody.Holding {
-	holdings := make([]custody.Holding, 0, c.fileCount)
-	for offset, f := range &c.files {
-		if f != nil {
-			holdings = append(holdings, custody.Holding{Indexes: f.Indexes, Offset: uint8(offset), ExtraCount: f.extraCount, Outline: f.outline})
-		}
+func newInventory() inventory {
+	return inventory{chunkByID: map[custody.Chunk]*fileChunk{}, extraCounts: map[*File]uint8{}}
+}
+
+func (v *inventory) appendHoldings(holdings []custody.Holding, chunk *fileChunk) []custody.Holding {
+	for offset, entry := range chunk.files.All() {
+		f := *entry
+		holdings = append(holdings, custody.Holding{Indexes: f.Indexes, Offset: offset, ExtraCount: v.extraCounts[f], Outline: f.outline})
 	}
 	return holdings
 }
 
 func (v *inventory) all(yield func(*File) bool) {
 	for _, chunk := range v.chunks {
-		for _, f := range &chunk.files {
-			if f != nil && !yield(f) {
+		for _, f := range chunk.files.All() {
+			if !yield(*f) {
+				return
+			}
+		}
+	}
+}
+
+// iterateIncomplete yields the files with fewer than k pieces, in ascending order.
+func (v *inventory) iterateIncomplete(yield func(*File) bool) {
+	for _, chunk := range v.chunks {
+		for offset := range chunk.incomplete.All() {
+			if !yield(chunk.files.Get(offset)) {
 				return
 			}
 		}
@@ -154,15 +171,43 @@ func (v *inventory) all(yield func(*File) bool) {
 func (v *inventory) find(id manifest.FileID) *File {
 	chunkID, offset := custody.LocateFile(id)
 	if chunk := v.chunkByID[chunkID]; chunk != nil {
-		return chunk.files[offset]
+		return chunk.files.Get(offset)
 	}
 	return nil
 }
 
+// findChunk returns the chunk of a file of the inventory.
+func (v *inventory) findChunk(f *File) *fileChunk {
+	chunkID, _ := custody.LocateFile(f.ID)
+	return v.chunkByID[chunkID]
+}
+
+func (f *File) getOffset() uint8 {
+	_, offset := custody.LocateFile(f.ID)
+	return offset
+}
+
+// getIssued returns the element of [fileChunk.issued] for a file of the inventory.
+func (v *inventory) getIssued(f *File) piece.IndexSet {
+	return v.findChunk(f).issued.Get(f.getOffset())
+}
+
+func (v *inventory) setIssued(f *File, indexes piece.IndexSet) {
+	*v.findChunk(f).issued.Ensure(f.getOffset()) = indexes
+}
+
+// returnIssued makes indexes fresh again.
+func (v *inventory) returnIssued(f *File, indexes piece.IndexSet) {
+	if indexes.IsEmpty() {
+		return
+	}
+	if issued := v.findChunk(f).issued.Find(f.getOffset()); issued != nil {
+		*issued = issued.Subtract(indexes)
+	}
+}
+
 func (v *inventory) findPosition(id custody.Chunk) int {
-	position, _ := slices.BinarySearchFunc(v.chunks, id, func(chunk *fileChunk, id custody.Chunk) int {
-		return manifest.FileID(chunk.id).Compare(manifest.FileID(id))
-	})
+	position, _ := slices.BinarySearchFunc(v.chunks, id, func(chunk *fileChunk, id custody.Chunk) int { return chunk.id.Compare(id) })
 	return position
 }
 
@@ -174,48 +219,59 @@ func (v *inventory) add(header manifest.Header) *File {
 		v.chunkByID[chunkID] = chunk
 		v.chunks = slices.Insert(v.chunks, v.findPosition(chunkID), chunk)
 	}
-	chunk.files[offset] = &File{Header: header, outline: custody.NewOutline(header)}
-	chunk.fileCount++
+	f, fileBytes := &File{Header: header, outline: custody.NewOutline(header)}, estimateFileBytes(header)
+	*chunk.files.Ensure(offset) = f
 	chunk.minStartBytes = min(chunk.minStartBytes, estimateStartBytes(header))
 	v.fileCount++
-	v.completeBytes += estimateFileBytes(header)
-	v.maxFileBytes = max(v.maxFileBytes, estimateFileBytes(header))
-	return chunk.files[offset]
+	v.completeBytes += fileBytes
+	v.maxFileBytes = max(v.maxFileBytes, fileBytes)
+	return f
+}
+
+func (v *inventory) setIndexes(f *File, indexes piece.IndexSet) {
+	chunk := v.findChunk(f)
+	if f.Indexes = indexes; indexes.Len() < int(f.K) {
+		chunk.incomplete.Add(f.getOffset())
+	} else {
+		chunk.incomplete.Remove(f.getOffset())
+	}
+	v.markDirty(chunk)
 }
 
 func (v *inventory) remove(f *File) {
-	chunkID, offset := custody.LocateFile(f.ID)
-	chunk := v.chunkByID[chunkID]
-	chunk.files[offset], f.Indexes = nil, piece.IndexSet{}
-	v.fileCount--
-	v.completeBytes -= estimateFileBytes(f.Header)
-	if chunk.fileCount--; chunk.fileCount == 0 {
-		position := v.findPosition(chunkID)
+	v.removeOffsets(v.findChunk(f), piece.NewIndexSet(f.getOffset()))
+}
+
+func (v *inventory) removeOffsets(chunk *fileChunk, offsets piece.IndexSet) {
+	for offset := range offsets.Intersect(chunk.files.Offsets()).All() {
+		f := chunk.files.Get(offset)
+		f.Indexes = piece.IndexSet{}
+		delete(v.extraCounts, f)
+		v.fileCount--
+		v.completeBytes -= estimateFileBytes(f.Header)
+	}
+	chunk.files.Delete(offsets)
+	chunk.issued.Delete(offsets)
+	if chunk.incomplete = chunk.incomplete.Subtract(offsets); chunk.files.Len() == 0 {
+		position := v.findPosition(chunk.id)
 		v.chunks = slices.Delete(v.chunks, position, position+1)
-		delete(v.chunkByID, chunkID)
+		delete(v.chunkByID, chunk.id)
 	}
 }
 
 // removeFiles takes time proportional to the smaller of ids and the inventory.
 func (v *inventory) removeFiles(ids custody.IDSet) {
-	if ids.Len() > int64(v.fileCount) {
-		for _, f := range slices.Collect(v.all) {
-			if ids.Contains(f.ID) {
-				v.remove(f)
-			}
-		}
-		return
+	var chunks []*fileChunk
+	for index := range ids.SelectChunks(len(v.chunks), func(index int) custody.Chunk { return v.chunks[index].id }) {
+		chunks = append(chunks, v.chunks[index])
 	}
-	for id := range ids.All() {
-		if f := v.find(id); f != nil {
-			v.remove(f)
-		}
+	for _, chunk := range chunks {
+		v.removeOffsets(chunk, ids.SelectChunk(chunk.id))
 	}
 }
 
-func (v *inventory) markDirty(f *File) {
-	chunkID, _ := custody.LocateFile(f.ID)
-	if chunk := v.chunkByID[chunkID]; !chunk.isDirty {
+func (v *inventory) markDirty(chunk *fileChunk) {
+	if !chunk.isDirty {
 		chunk.isDirty = true
 		v.dirtyChunks = append(v.dirtyChunks, chunk)
 	}

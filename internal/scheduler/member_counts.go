@@ -15,10 +15,8 @@ func (s *Scheduler) GetMemberCounts() MemberCounts {
 		if !chunk.FileID(0).IsBundle() {
 			continue
 		}
-		for _, f := range files {
-			if f != nil {
-				counts[f.ID] = f.CountFiles()
-			}
+		for _, f := range files.All() {
+			counts[(*f).ID] = (*f).CountFiles()
 		}
 	}
 	return counts

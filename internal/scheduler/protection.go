@@ -57,9 +57,9 @@ func (s *Scheduler) GetBaseHolding(id manifest.FileID) custody.Holding {
 func (s *Scheduler) publishedHolders(id manifest.FileID) iter.Seq[Holder] {
 	return func(yield func(Holder) bool) {
 		chunk, offset := custody.LocateFile(id)
-		for _, record := range s.ledger.ListHolders(chunk) {
-			indexes := record.Body.(*custody.Holdings).FindIndexes(offset)
-			if record.Author != s.baseID && !indexes.IsEmpty() && !yield(Holder{record.Author, indexes}) {
+		for holder, holdings := range s.ledger.IterateHoldings(chunk) {
+			indexes := holdings.FindIndexes(offset)
+			if holder != s.baseID && !indexes.IsEmpty() && !yield(Holder{holder, indexes}) {
 				return
 			}
 		}
@@ -91,9 +91,9 @@ func (c *Contact) CountOtherHolders(f *File) (count int) {
 	cache, offset := c.loadHoldings(f)
 	if !cache.hasHolderOffsets {
 		cache.hasHolderOffsets = true
-		for _, record := range s.ledger.ListHolders(cache.chunk) {
-			if id := record.Author; id != s.baseID && id != c.peer.ID && s.ledger.GetMark(id).State != custody.RelayLost {
-				cache.holderOffsets = append(cache.holderOffsets, record.Body.(*custody.Holdings).Levels()[0])
+		for id, holdings := range s.ledger.IterateHoldings(cache.chunk) {
+			if id != s.baseID && id != c.peer.ID && s.ledger.GetMark(id).State != custody.RelayLost {
+				cache.holderOffsets = append(cache.holderOffsets, holdings.Levels()[0])
 			}
 		}
 	}
@@ -177,7 +177,7 @@ func (s *Scheduler) canForward(relay fleet.NodeID) bool {
 // header.LossTolerance relays. It counts only the relays of [Scheduler.CanProtect]: the base may drop
 // the pieces of an incomplete file.
 func (s *Scheduler) IsProtected(header manifest.Header) bool {
-	var holders []piece.IndexSet
+	holders := make([]piece.IndexSet, 0, 64) // on the stack
 	for holder := range s.publishedHolders(header.ID) {
 		if s.CanProtect(holder.ID) {
 			holders = append(holders, holder.Indexes)

@@ -87,7 +87,7 @@ func New(config Config, ledger *custody.Ledger) *Scheduler {
 		ledger:    ledger,
 		arbiter:   newArbiter(config.Role),
 		random:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
-		inventory: inventory{chunkByID: map[custody.Chunk]*fileChunk{}},
+		inventory: newInventory(),
 	}
 	s.reservingContacts, s.uncalledSince = map[manifest.FileID][]*Contact{}, map[fleet.NodeID]fleet.Time{}
 	for id, profile := range ledger.Profiles() {
@@ -140,7 +140,7 @@ func (s *Scheduler) Publish(now fleet.Time) {
 func (s *Scheduler) PublishHoldings() {
 	for _, chunk := range s.inventory.takeDirtyChunks() {
 		if s.config.Role != fleet.RoleStation {
-			s.ledger.PublishHoldings(chunk.id, chunk.listHoldings())
+			s.ledger.PublishHoldings(chunk.id, s.inventory.appendHoldings(make([]custody.Holding, 0, custody.ChunkSize), chunk))
 		}
 	}
 }

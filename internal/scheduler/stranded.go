@@ -30,11 +30,11 @@ func (s *Scheduler) invalidateStranded() {
 func (s *Scheduler) findStranded(now fleet.Time) (stranded custody.Stranded) {
 	var ids []manifest.FileID
 	var largestBytes int64
-	fitsEveryNode := s.inventory.fileCount == 0 || s.inventory.maxFileBytes <= s.getRoutes(now).minQuotaBytes
-	for f := range s.inventory.all {
-		if fitsEveryNode && f.Indexes.Len() >= int(f.K) {
-			continue
-		}
+	files := s.inventory.all
+	if s.inventory.fileCount == 0 || s.inventory.maxFileBytes <= s.getRoutes(now).minQuotaBytes { // Every file fits every node.
+		files = s.inventory.iterateIncomplete
+	}
+	for f := range files {
 		exceedsBase := f.getClaim().SizeBytes > s.getRoutes(now).baseQuotaBytes
 		if !exceedsBase && !s.isAbandoned(f, now) {
 			continue

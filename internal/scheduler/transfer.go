@@ -117,7 +117,7 @@ func (c *Contact) FinishTransfer(transfer Transfer, admitted piece.IndexSet) {
 		return
 	}
 	if c.peer.Role == fleet.RoleRelay {
-		f.issued = f.issued.Subtract(transfer.Indexes.Subtract(admitted))
+		s.inventory.returnIssued(f, transfer.Indexes.Subtract(admitted))
 	}
 	stored := c.GetPeerIndexes(f).Intersect(admitted)
 	if observer, ok := s.policy.(Observer); ok && !c.isLimited() {

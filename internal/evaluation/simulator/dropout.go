@@ -66,7 +66,7 @@ func findDropout(s *scenario.Scenario) *Dropout {
 
 func (d *Dropout) recordHeldFiles(sim *simulation) {
 	for _, relay := range d.relays {
-		for _, stored := range sim.nodes[relay].store.files {
+		for stored := range sim.nodes[relay].store.iterateFiles {
 			for _, offered := range stored.file.listOffered() {
 				if !offered.isDelivered() {
 					d.isHeld[offered.File] = true

@@ -77,9 +77,9 @@ func (n *node) corruptByte() {
 		return
 	}
 	offset := n.sim.random.Int64N(n.store.usedBytes)
-	for _, stored := range n.store.files {
-		if offset >= stored.usedBytes {
-			offset -= stored.usedBytes
+	for stored := range n.store.iterateFiles {
+		if offset >= stored.getUsedBytes() {
+			offset -= stored.getUsedBytes()
 			continue
 		}
 		damaged := piece.NewIndexSet(slices.Collect(stored.indexes.All())[offset/stored.file.header.PieceBytes()])

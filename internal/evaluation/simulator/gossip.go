@@ -70,6 +70,7 @@ func (l *link) sendRecords(e *endpoint, records []*custody.Record) {
 			e.peer.ledger.Merge(record)
 		}
 	}
+	e.peer.ledger.ShareAcks(e.ledger, records)
 }
 
 // exchangeGossip gives each end the records that it lacks, the urgent ones of both directions first.

@@ -80,7 +80,7 @@ func (n *node) start(records []*custody.Record) {
 		config.StayShare = n.sim.options.StayShare
 	}
 	n.scheduler = scheduler.New(config, n.ledger)
-	for _, stored := range n.store.files {
+	for stored := range n.store.iterateFiles {
 		if n.role == fleet.RoleStation {
 			n.scheduler.AddSource(stored.file.header)
 		} else {

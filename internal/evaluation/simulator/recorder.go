@@ -98,11 +98,10 @@ func (sim *simulation) recordSample() {
 		}
 		sample.RelayBytes += n.store.usedBytes
 		r.PeakDiskShare = max(r.PeakDiskShare, float64(n.store.usedBytes)/float64(max(n.DiskBytes, 1)))
-		for i := range n.store.files {
-			stored := &n.store.files[i]
+		for stored := range n.store.iterateFiles {
 			pieceCount += stored.indexes.Len()
 			if stored.file.isDelivered() {
-				sample.StaleBytes += stored.usedBytes
+				sample.StaleBytes += stored.getUsedBytes()
 			}
 		}
 	}
@@ -136,15 +135,14 @@ func (r *nodeRecord) recordPayload(t *transfer, payloadBytes int64) {
 // recordPresentedPieces counts the pieces of undelivered files that a relay brings to the base.
 // A piece on one relay counts once, however often that relay calls.
 func (r *nodeRecord) recordPresentedPieces(relayStore *store) {
-	for i := range relayStore.files {
-		stored := &relayStore.files[i]
+	for stored := range relayStore.iterateFiles {
 		f := stored.file
 		if f.isDelivered() || f.hasDuplicates {
 			continue
 		}
-		f.presentedCount += max(stored.indexes.Len()-stored.presentedCount, 0)
+		f.presentedCount += max(stored.indexes.Len()-int(stored.presentedCount), 0)
 		f.presentedIndexes = f.presentedIndexes.Union(stored.indexes)
-		stored.presentedCount = stored.indexes.Len()
+		stored.presentedCount = int32(stored.indexes.Len())
 		if k := int(f.header.K); f.presentedCount >= k && f.presentedIndexes.Len() < k {
 			f.hasDuplicates = true
 			r.counters.DuplicateFiles++

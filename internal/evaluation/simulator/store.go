@@ -1,8 +1,10 @@
 package simulator
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"sort"
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
@@ -11,9 +13,8 @@ import (
 
 // store accounts for what one node has on disk.
 type store struct {
-	files     []storedFile
-	positions map[manifest.FileID]int // in files
-	prefixes  []storedPrefix
+	chunks   []storedChunk // ascending by ID
+	prefixes []storedPrefix
 	// damaged has the pieces with a flipped byte that the node has not read since.
 	damaged   map[*file]piece.IndexSet
 	usedBytes int64
@@ -22,12 +23,25 @@ type store struct {
 	sourceCount int
 }
 
+type storedChunk struct {
+	id    custody.Chunk
+	files custody.ChunkMap[storedFile]
+}
+
 type storedFile struct {
-	file      *file
-	indexes   piece.IndexSet // empty at a station
-	usedBytes int64          // without prefixes
+	file     *file
+	indexes  piece.IndexSet // empty in a source
+	isSource bool
 	// presentedCount is how many of the pieces have been brought to the base.
-	presentedCount int
+	presentedCount int32
+}
+
+// getUsedBytes omits prefixes.
+func (f *storedFile) getUsedBytes() int64 {
+	if f.isSource {
+		return f.file.header.SizeBytes
+	}
+	return int64(f.indexes.Len()) * f.file.header.PieceBytes()
 }
 
 type storedPrefix struct {
@@ -35,29 +49,49 @@ type storedPrefix struct {
 	usedBytes int64
 }
 
-func newStore() *store {
-	return &store{positions: map[manifest.FileID]int{}, damaged: map[*file]piece.IndexSet{}}
-}
+func newStore() *store { return &store{damaged: map[*file]piece.IndexSet{}} }
 
 func (s *store) clone() *store {
-	return &store{slices.Clone(s.files), maps.Clone(s.positions), slices.Clone(s.prefixes), maps.Clone(s.damaged), s.usedBytes, cloneQueues(s.queues), s.sourceCount}
+	chunks := slices.Clone(s.chunks)
+	for index := range chunks {
+		chunks[index].files = chunks[index].files.Clone()
+	}
+	return &store{chunks, slices.Clone(s.prefixes), maps.Clone(s.damaged), s.usedBytes, cloneQueues(s.queues), s.sourceCount}
+}
+
+// iterateFiles yields the entries in ascending order of ID.
+func (s *store) iterateFiles(yield func(*storedFile) bool) {
+	for index := range s.chunks {
+		for _, stored := range s.chunks[index].files.All() {
+			if !yield(stored) {
+				return
+			}
+		}
+	}
+}
+
+func (s *store) searchChunk(id custody.Chunk) (index int, isFound bool) {
+	index = sort.Search(len(s.chunks), func(i int) bool { return s.chunks[i].id.Compare(id) >= 0 })
+	return index, index < len(s.chunks) && s.chunks[index].id == id
 }
 
 // ensureFile returns the entry of f, which is valid until a file is added or removed.
 func (s *store) ensureFile(f *file) *storedFile {
-	position, exists := s.positions[f.header.ID]
-	if !exists {
-		position = len(s.files)
-		s.positions[f.header.ID] = position
-		s.files = append(s.files, storedFile{file: f})
+	chunk, offset := custody.LocateFile(f.header.ID)
+	index, isFound := s.searchChunk(chunk)
+	if !isFound {
+		s.chunks = slices.Insert(s.chunks, index, storedChunk{id: chunk})
 	}
-	return &s.files[position]
+	stored := s.chunks[index].files.Ensure(offset)
+	stored.file = cmp.Or(stored.file, f)
+	return stored
 }
 
 // findFile is like ensureFile, but returns nil if the store has no entry.
 func (s *store) findFile(id manifest.FileID) *storedFile {
-	if position, exists := s.positions[id]; exists {
-		return &s.files[position]
+	chunk, offset := custody.LocateFile(id)
+	if index, isFound := s.searchChunk(chunk); isFound {
+		return s.chunks[index].files.Find(offset)
 	}
 	return nil
 }
@@ -69,13 +103,14 @@ func (s *store) getIndexes(id manifest.FileID) piece.IndexSet {
 	return piece.IndexSet{}
 }
 
-func (s *store) resizeFile(stored *storedFile, usedBytes int64) {
-	s.usedBytes += usedBytes - stored.usedBytes
-	stored.usedBytes = usedBytes
+func (s *store) setIndexes(stored *storedFile, indexes piece.IndexSet) {
+	s.usedBytes += int64(indexes.Len()-stored.indexes.Len()) * stored.file.header.PieceBytes()
+	stored.indexes = indexes
 }
 
 func (s *store) addSource(f *file) {
-	s.resizeFile(s.ensureFile(f), f.header.SizeBytes)
+	s.ensureFile(f).isSource = true
+	s.usedBytes += f.header.SizeBytes
 	s.sourceCount += max(len(f.members), 1)
 }
 
@@ -83,44 +118,31 @@ func (s *store) addSource(f *file) {
 func (s *store) addPieces(f *file, indexes piece.IndexSet) int {
 	s.removePrefixes(func(id piece.ID) bool { return id.File == f.header.ID && indexes.Contains(id.Index) })
 	stored := s.ensureFile(f)
-	stored.indexes = stored.indexes.Union(indexes)
-	s.resizeFile(stored, int64(stored.indexes.Len())*f.header.PieceBytes())
+	s.setIndexes(stored, stored.indexes.Union(indexes))
 	return stored.indexes.Len()
 }
 
 func (s *store) removePieces(f *file, indexes piece.IndexSet) {
 	stored := s.ensureFile(f)
-	stored.indexes = stored.indexes.Subtract(indexes)
-	s.resizeFile(stored, int64(stored.indexes.Len())*f.header.PieceBytes())
+	s.setIndexes(stored, stored.indexes.Subtract(indexes))
 	s.damaged[f] = s.damaged[f].Subtract(indexes)
 }
 
-// removeFiles removes the files in ids and returns those that the store had. It takes time
-// proportional to the smaller of ids and the store.
+// removeFiles removes the files in ids and returns those that the store had.
 func (s *store) removeFiles(ids custody.IDSet) (removed []*file) {
-	if ids.Len() > int64(len(s.files)) {
-		for i := range s.files {
-			if f := s.files[i].file; ids.Contains(f.header.ID) {
-				removed = append(removed, f)
-			}
+	hasEmptyChunk := false
+	for index, offsets := range ids.SelectChunks(len(s.chunks), func(index int) custody.Chunk { return s.chunks[index].id }) {
+		files := &s.chunks[index].files
+		for offset := range offsets.Intersect(files.Offsets()).All() {
+			stored := files.Find(offset)
+			s.usedBytes, removed = s.usedBytes-stored.getUsedBytes(), append(removed, stored.file)
+			delete(s.damaged, stored.file)
 		}
-	} else {
-		for id := range ids.All() {
-			if position, exists := s.positions[id]; exists {
-				removed = append(removed, s.files[position].file)
-			}
-		}
+		files.Delete(offsets)
+		hasEmptyChunk = hasEmptyChunk || files.Len() == 0
 	}
-	for _, f := range removed {
-		position, last := s.positions[f.header.ID], s.files[len(s.files)-1]
-		s.usedBytes -= s.files[position].usedBytes
-		s.files[position], s.positions[last.file.header.ID] = last, position
-		s.files = s.files[:len(s.files)-1]
-		delete(s.positions, f.header.ID)
-		delete(s.damaged, f)
-	}
-	if len(removed) > 0 && len(s.files) < cap(s.files)/4 { // Thousands of relays would otherwise each keep their peak.
-		s.files, s.positions = append([]storedFile(nil), s.files...), maps.Collect(maps.All(s.positions))
+	if hasEmptyChunk {
+		s.chunks = slices.DeleteFunc(s.chunks, func(chunk storedChunk) bool { return chunk.files.Len() == 0 })
 	}
 	s.removePrefixes(func(id piece.ID) bool { return ids.Contains(id.File) })
 	return removed

@@ -1,7 +1,6 @@
 package utility
 
 import (
-	"courier/internal/custody"
 	"courier/internal/scheduler"
 )
 
@@ -32,7 +31,7 @@ type batch struct {
 	gain float32
 	// The files are file, or else the elements of chunk at offsets.
 	file    *scheduler.File
-	chunk   *[custody.ChunkSize]*scheduler.File
+	chunk   *scheduler.ChunkFiles
 	offsets offsetSet
 	// holderCount is the number of relays besides the peer that had pieces when the gain was computed.
 	holderCount int
@@ -71,8 +70,8 @@ func (b *batch) takeFile() (f *scheduler.File) {
 		}
 		for offset := range candidates.All() {
 			b.offsets.Remove(offset)
-			if b.chunk[offset] != nil {
-				return b.chunk[offset]
+			if f := b.chunk.Get(offset); f != nil {
+				return f
 			}
 		}
 	}

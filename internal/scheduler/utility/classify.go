@@ -26,7 +26,10 @@ const (
 // makePlan replaces the queues.
 func (p *planner) makePlan() {
 	c := p.contact
-	p.queues = [scheduler.ClassCount]batchQueue{}
+	for class := range p.queues {
+		p.queues[class].current = batch{}
+		p.queues[class].waiting.Clear()
+	}
 	maps.DeleteFunc(p.sliced, func(f *scheduler.File, _ batch) bool { return !c.IsOffered(f) })
 	p.plannedAt, p.isStale = c.Now(), false
 	p.directiveCount, p.peerFreeBytes = p.scheduler.DirectiveCount(), c.PeerUsage().FreeBytes()
@@ -47,6 +50,8 @@ func (p *planner) makePlan() {
 	}
 	// A contact that outlasts its forecast is planned at geometric intervals.
 	p.budgetBytes = max(contactBytes*contactsPerPlan, p.sentBytes/2)
+	p.snapshot = snapshotPool.Get().(*snapshot)
+	defer p.releaseSnapshot()
 	p.snapshot.groupFiles(c, &p.model, max(min(contactBytes, totalBytes)/cohortsPerContact, totalBytes/maxCohortCount))
 	p.disk = p.measurePeerDisk()
 	p.unpricedReason = p.findUnpricedReason(contactBytes)
@@ -150,7 +155,7 @@ func (p *planner) queueByGain(c *cohort) {
 		}
 	}
 	p.queueCohort(c, scheduler.ClassGain, reason, restGain)
-	if p.countProtectingPieces(c.files[c.largest]) > 0 {
+	if p.countProtectingPieces(c.files.Get(c.largest)) > 0 {
 		p.queueCohort(c, scheduler.ClassGain, reasonProtection, v.getProtectionGain())
 	}
 	if reason == reasonFirstCopy { // it pays no price, because the station's disk can fail

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -21,7 +22,7 @@ type offsetSet = piece.IndexSet
 type cohort struct {
 	offsets offsetSet
 	// files is this node's inventory of the chunk; nil if it has nothing of the cohort for the peer.
-	files    *[custody.ChunkSize]*scheduler.File
+	files    *scheduler.ChunkFiles
 	largest  uint8
 	priority manifest.Priority
 	ageHours float32
@@ -83,6 +84,14 @@ type snapshot struct {
 	groups  []offsetSet
 }
 
+// snapshotPool lets the next plan reuse the memory of a snapshot, also on another node of a simulation.
+var snapshotPool = sync.Pool{New: func() any { return new(snapshot) }}
+
+func (p *policy) releaseSnapshot() {
+	snapshotPool.Put(p.snapshot)
+	p.snapshot, p.valuation.cohort = nil, nil
+}
+
 const (
 	// A cohort that the peer cannot use is left out if it is this many times smaller than the maximum.
 	negligibleDivisor = 16
@@ -97,13 +106,15 @@ const (
 // chunkView is what is known about one chunk.
 type chunkView struct {
 	id     custody.Chunk
-	files  *[custody.ChunkSize]*scheduler.File
+	files  *scheduler.ChunkFiles
 	offers map[fleet.NodeID][]custody.Holding
 }
 
 type holderView struct {
 	index    int32
 	holdings *custody.Holdings
+	// held is the first of its levels.
+	held offsetSet
 }
 
 // fileClass is the files of a chunk that have the same settings.
@@ -126,7 +137,7 @@ type cohortBuilder struct {
 
 	// offerable has this node's files that the peer may have a demand for.
 	offerable  offsetSet
-	files      *[custody.ChunkSize]*scheduler.File
+	files      *scheduler.ChunkFiles
 	relays     []holderView
 	classes    []fileClass
 	base, peer *custody.Holdings
@@ -213,17 +224,17 @@ func listChunks(s *scheduler.Scheduler, includesOthers bool) []chunkView {
 	}
 	for peer, transfer := range s.Offers() {
 		id, offset := custody.LocateFile(transfer.Header.ID)
-		if position, isListed := positions[id]; isListed && chunks[position].files[offset] != nil {
+		if position, isListed := positions[id]; isListed && chunks[position].files.Get(offset) != nil {
 			chunk := &chunks[position]
 			if chunk.offers == nil {
 				chunk.offers = map[fleet.NodeID][]custody.Holding{}
 			}
 			chunk.offers[peer.ID] = append(chunk.offers[peer.ID], custody.Holding{
-				Indexes: transfer.Indexes.TakeLowest(transfer.Count), Offset: offset, Outline: chunk.files[offset].Outline(),
+				Indexes: transfer.Indexes.TakeLowest(transfer.Count), Offset: offset, Outline: chunk.files.Get(offset).Outline(),
 			})
 		}
 	}
-	slices.SortFunc(chunks, func(a, b chunkView) int { return manifest.FileID(a.id).Compare(manifest.FileID(b.id)) })
+	slices.SortFunc(chunks, func(a, b chunkView) int { return a.id.Compare(b.id) })
 	return chunks
 }
 
@@ -241,12 +252,12 @@ func (b *cohortBuilder) loadHolders(chunk chunkView, settled offsetSet) {
 		if id == s.BaseID() {
 			b.base = holdings
 		} else if node, isKnown := b.model.FindNode(id); isKnown && s.Ledger().GetMark(id).State != custody.RelayLost {
-			b.relays = append(b.relays, holderView{node, holdings})
+			b.relays = append(b.relays, holderView{node, holdings, holdings.Levels()[0]})
 		}
 	}
-	for _, record := range s.Ledger().ListHolders(chunk.id) {
-		if chunk.offers[record.Author] == nil {
-			addHolder(record.Author, record.Body.(*custody.Holdings))
+	for id, holdings := range s.Ledger().IterateHoldings(chunk.id) {
+		if chunk.offers[id] == nil {
+			addHolder(id, holdings)
 		}
 	}
 	if chunk.offers != nil {
@@ -264,17 +275,15 @@ func (b *cohortBuilder) addChunk(chunk chunkView) {
 	var own offsetSet
 	b.classes = b.classes[:0]
 	if chunk.files != nil {
-		for offset, f := range chunk.files {
-			if f != nil {
-				own.Add(uint8(offset))
-				b.ensureClass(f).offsets.Add(uint8(offset))
-				b.outlines[offset] = f.Outline()
-			}
+		own = chunk.files.Offsets()
+		for offset, f := range chunk.files.All() {
+			b.ensureClass(*f).offsets.Add(offset)
+			b.outlines[offset] = (*f).Outline()
 		}
 	}
 	known := own.Union(settled)
 	for _, relay := range b.relays {
-		if unknown := relay.holdings.Levels()[0].Subtract(known); !unknown.IsEmpty() {
+		if unknown := relay.held.Subtract(known); !unknown.IsEmpty() {
 			for offset := range unknown.All() {
 				b.outlines[offset] = relay.holdings.GetOutline(offset)
 			}
@@ -381,8 +390,9 @@ func (b *cohortBuilder) addCohort(c cohort, sizeBytes float32) {
 	c.ageHours = min(convertToHours(b.contact.Now()-outline.AcceptedAt()), maxAgeHours)
 
 	firstMember := len(b.members)
-	for _, relay := range b.relays {
-		if !relay.holdings.Levels()[0].Contains(c.largest) {
+	for i := range b.relays {
+		relay := &b.relays[i]
+		if !relay.held.Contains(c.largest) {
 			continue
 		}
 		if relay.holdings != b.peer {
@@ -400,8 +410,8 @@ func (b *cohortBuilder) addCohort(c cohort, sizeBytes float32) {
 	}
 	c.members = b.members[firstMember:]
 
-	if b.files != nil && b.files[c.largest] != nil {
-		c.files, c.priority = b.files, b.contact.Scheduler().GetPriority(b.files[c.largest])
+	if b.files != nil && b.files.Get(c.largest) != nil {
+		c.files, c.priority = b.files, b.contact.Scheduler().GetPriority(b.files.Get(c.largest))
 		c.demand = b.findDemand(&c)
 	}
 	b.cohorts = append(b.cohorts, c)
@@ -409,12 +419,12 @@ func (b *cohortBuilder) addCohort(c cohort, sizeBytes float32) {
 
 // findDemand returns the peer's demand for the largest file of c, or else for any other.
 func (b *cohortBuilder) findDemand(c *cohort) scheduler.Demand {
-	demand := b.contact.GetDemand(b.files[c.largest])
+	demand := b.contact.GetDemand(b.files.Get(c.largest))
 	for offset := range c.offsets.Intersect(b.offerable).All() {
 		if demand.Count > 0 {
 			break
 		}
-		demand = b.contact.GetDemand(b.files[offset])
+		demand = b.contact.GetDemand(b.files.Get(offset))
 	}
 	return demand
 }

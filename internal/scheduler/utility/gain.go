@@ -139,8 +139,10 @@ func (v *valuation) computeHandOffArrival(node int32, queuedBytes float32) (arri
 
 // selectCohort follows locateCohort. It finds what becomes of c if the peer gets nothing more of it.
 func (v *valuation) selectCohort(c *cohort) {
+	if v.cohort == nil || v.cohort.ageHours != c.ageHours {
+		v.costs = v.computeCosts(c.ageHours)
+	}
 	v.cohort = c
-	v.costs = v.computeCosts(c.ageHours)
 	v.peerArrival = v.computeArrival(v.peer, v.peerQueueWeight*v.queues[v.peer].bytes)
 	for k, hours := range &forecast.Horizons {
 		v.peerArrival[k] += unforeseenRate * hours

@@ -38,8 +38,8 @@ type policy struct {
 	// modelDirectiveCount is [scheduler.Scheduler.DirectiveCount] at the time of the fit.
 	modelDirectiveCount int
 
-	// snapshot and valuation are valid during a plan. The next plan reuses their memory.
-	snapshot  snapshot
+	// snapshot and valuation are valid during a plan, outside of which snapshot is nil.
+	snapshot  *snapshot
 	valuation valuation
 	// shares has the account of the link time for each role of peer. It belongs to the node, so that it
 	// also works across short contacts.
@@ -70,7 +70,7 @@ func (p *policy) ObserveTransfer(*scheduler.Contact, *scheduler.File, piece.Inde
 func (p *policy) ObserveEnd(*scheduler.Contact, int64) {
 	if len(p.model.Nodes) > maxIdleModelNodes && p.scheduler.CountContacts() == 0 {
 		p.model.Release()
-		p.snapshot, p.valuation = snapshot{}, valuation{model: &p.model}
+		p.valuation = valuation{model: &p.model}
 	}
 }
 
