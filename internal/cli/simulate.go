@@ -12,8 +12,8 @@ import (
 	"courier/internal/scheduler/policy"
 )
 
-// boundGCPercent trades little time for memory: a bound retains the whole scenario, and allocates few objects.
-const boundGCPercent = 40
+// simulateGCPercent trades little time for memory, because one run leaves cores to the collector.
+const simulateGCPercent = 40
 
 func newSimulateCommand() *cobra.Command {
 	var flags simulationFlags
@@ -36,9 +36,7 @@ Exit codes: 0 finished, 1 failure or a violated promise, 2 invalid usage.`,
 			if err := compare.CheckPolicy(policyName); err != nil {
 				return usageError{err}
 			}
-			if policyName == compare.BoundName || policyName == compare.ProtocolBoundName {
-				defer debug.SetGCPercent(debug.SetGCPercent(boundGCPercent))
-			}
+			defer debug.SetGCPercent(debug.SetGCPercent(simulateGCPercent))
 			s, err := flags.loadScenario(newDirectorySource(arguments[0]))
 			if err != nil {
 				return err

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"courier/internal/custody"
 	"courier/internal/evaluation/scenario"
@@ -89,6 +91,10 @@ func (sim *simulation) scheduleMeasurements() {
 func (sim *simulation) recordSample() {
 	r := &sim.recorder
 	sample, pieceCount := Sample{Seconds: sim.nowSeconds, BacklogBytes: sim.sumCounters().backlogBytes}, 0
+	var (
+		staleBytes atomic.Int64
+		workers    sync.WaitGroup
+	)
 	for _, n := range sim.nodes {
 		if n.role == fleet.RoleBase && sim.options.ObserveBase != nil {
 			sim.options.ObserveBase(n.buildBaseView())
@@ -96,17 +102,27 @@ func (sim *simulation) recordSample() {
 		if n.role != fleet.RoleRelay {
 			continue
 		}
-		sample.RelayBytes += n.store.usedBytes
+		sample.RelayBytes, pieceCount = sample.RelayBytes+n.store.usedBytes, pieceCount+n.store.pieceCount
 		r.PeakDiskShare = max(r.PeakDiskShare, float64(n.store.usedBytes)/float64(max(n.DiskBytes, 1)))
-		for stored := range n.store.iterateFiles {
-			pieceCount += stored.indexes.Len()
-			if stored.file.isDelivered() {
-				sample.StaleBytes += stored.getUsedBytes()
-			}
+		if countStale := func() { staleBytes.Add(n.store.countStaleBytes()) }; sim.isParallel {
+			workers.Go(countStale)
+		} else {
+			countStale()
 		}
 	}
-	r.PeakPieceCount = max(r.PeakPieceCount, pieceCount)
+	workers.Wait()
+	sample.StaleBytes, r.PeakPieceCount = staleBytes.Load(), max(r.PeakPieceCount, pieceCount)
 	r.timeline = append(r.timeline, sample)
+}
+
+// countStaleBytes returns the space of the delivered files.
+func (s *store) countStaleBytes() (staleBytes int64) {
+	for stored := range s.iterateFiles {
+		if stored.file.isDelivered() {
+			staleBytes += stored.getUsedBytes()
+		}
+	}
+	return staleBytes
 }
 
 // recordAcks follows the base's ack of files.

@@ -34,6 +34,9 @@ type file struct {
 	*scenario.File
 	*outcome
 	header manifest.Header // its ID is set on acceptance
+	// pieceBytes and stripeCount are those of header, for which each call would need four divisions.
+	pieceBytes  int64
+	stripeCount int
 
 	lastArrivalSeconds float64 // of a piece at the base
 	isDecoding         bool
@@ -130,6 +133,7 @@ func (n *node) acceptFile(f *file) bool {
 
 // addSource lets the scheduler send a file or a bundle.
 func (n *node) addSource(f *file) {
+	f.pieceBytes, f.stripeCount = f.header.PieceBytes(), f.header.StripeCount()
 	n.unprotected = append(n.unprotected, f)
 	n.store.addSource(f)
 	n.scheduler.AddSource(f.header)

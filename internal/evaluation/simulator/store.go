@@ -16,8 +16,9 @@ type store struct {
 	chunks   []storedChunk // ascending by ID
 	prefixes []storedPrefix
 	// damaged has the pieces with a flipped byte that the node has not read since.
-	damaged   map[*file]piece.IndexSet
-	usedBytes int64
+	damaged    map[*file]piece.IndexSet
+	usedBytes  int64
+	pieceCount int
 	// queues has a station's members that are in no bundle yet. sourceCount is all its pending files, members included.
 	queues      []memberQueue
 	sourceCount int
@@ -41,7 +42,7 @@ func (f *storedFile) getUsedBytes() int64 {
 	if f.isSource {
 		return f.file.header.SizeBytes
 	}
-	return int64(f.indexes.Len()) * f.file.header.PieceBytes()
+	return int64(f.indexes.Len()) * f.file.pieceBytes
 }
 
 type storedPrefix struct {
@@ -56,7 +57,7 @@ func (s *store) clone() *store {
 	for index := range chunks {
 		chunks[index].files = chunks[index].files.Clone()
 	}
-	return &store{chunks, slices.Clone(s.prefixes), maps.Clone(s.damaged), s.usedBytes, cloneQueues(s.queues), s.sourceCount}
+	return &store{chunks, slices.Clone(s.prefixes), maps.Clone(s.damaged), s.usedBytes, s.pieceCount, cloneQueues(s.queues), s.sourceCount}
 }
 
 // iterateFiles yields the entries in ascending order of ID.
@@ -104,7 +105,8 @@ func (s *store) getIndexes(id manifest.FileID) piece.IndexSet {
 }
 
 func (s *store) setIndexes(stored *storedFile, indexes piece.IndexSet) {
-	s.usedBytes += int64(indexes.Len()-stored.indexes.Len()) * stored.file.header.PieceBytes()
+	addedCount := indexes.Len() - stored.indexes.Len()
+	s.usedBytes, s.pieceCount = s.usedBytes+int64(addedCount)*stored.file.pieceBytes, s.pieceCount+addedCount
 	stored.indexes = indexes
 }
 
@@ -136,6 +138,7 @@ func (s *store) removeFiles(ids custody.IDSet) (removed []*file) {
 		for offset := range offsets.Intersect(files.Offsets()).All() {
 			stored := files.Find(offset)
 			s.usedBytes, removed = s.usedBytes-stored.getUsedBytes(), append(removed, stored.file)
+			s.pieceCount -= stored.indexes.Len()
 			delete(s.damaged, stored.file)
 		}
 		files.Delete(offsets)

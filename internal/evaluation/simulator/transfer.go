@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"sync"
 
 	"courier/internal/fleet"
 	"courier/internal/format/piece"
@@ -24,6 +25,8 @@ type transfer struct {
 	// slowdown is the factor by which the devices of the ends prolong the transfer.
 	slowdown float64
 }
+
+var transferPool = sync.Pool{New: func() any { return new(transfer) }}
 
 // fillQueue plans and admits transfers, from the end with the higher rank first, until the link is
 // busy up to untilSeconds.
@@ -69,7 +72,8 @@ func (l *link) selectSender() *endpoint {
 // queueTransfer has the receiver answer offer, and reserves link time for what it admits.
 func (l *link) queueTransfer(sender *endpoint, offer scheduler.Transfer) {
 	f, receiver := sender.nextFile, sender.peer
-	t := &transfer{link: l, sender: sender, file: f, offer: offer, slowdown: 1, resumed: receiver.store.listResumable(f)}
+	t := transferPool.Get().(*transfer)
+	*t = transfer{link: l, sender: sender, file: f, offer: offer, slowdown: 1, resumed: receiver.store.listResumable(f)}
 	resumable := piece.CollectIndexes(t.resumed)
 	t.admitted = receiver.contact.Admit(scheduler.Offer{
 		Header: f.header, Indexes: offer.Indexes, Count: offer.Count, ManifestBytes: scheduler.TypicalManifestBytes,
@@ -111,8 +115,10 @@ func (n *node) readPieces(f *file, indexes piece.IndexSet) piece.IndexSet {
 
 // measurePiece returns the bytes on the link of a piece that starts at firstStripe.
 func (t *transfer) measurePiece(firstStripe int) (controlBytes, payloadBytes int64) {
-	header := &t.file.header
-	return pieceFramingBytes + frameBytes*int64(header.StripeCount()-firstStripe), header.PieceBytes() - header.SealedOffset(firstStripe)
+	if payloadBytes = t.file.pieceBytes; firstStripe > 0 {
+		payloadBytes -= t.file.header.SealedOffset(firstStripe)
+	}
+	return pieceFramingBytes + frameBytes*int64(t.file.stripeCount-firstStripe), payloadBytes
 }
 
 func (t *transfer) getPieceSeconds(firstStripe int) float64 {
@@ -205,11 +211,12 @@ func (t *transfer) countBytes(controlBytes, payloadBytes int64) {
 	t.sender.recordPayload(t, payloadBytes)
 }
 
-// confirm ends the transfer at both ends, after the receiver's holdings have reached the sender.
+// confirm ends the transfer at both ends, after the receiver's holdings have reached the sender. t is then invalid.
 func (t *transfer) confirm() {
 	t.sender.peer.contact.Release(t.file.header, t.admitted)
 	t.sender.contact.FinishTransfer(t.offer, t.admitted)
 	if t.sender.role == fleet.RoleStation {
 		t.sender.checkProtection(t.file)
 	}
+	transferPool.Put(t)
 }
