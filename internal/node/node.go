@@ -123,8 +123,12 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	epoch, err := runs.BeginRun() // Flush retries a failed save and reports it.
-	if err != nil && self.Role == fleet.RoleBase {
+	// Flush retries a failed save of the lineage and reports it.
+	var epoch fleet.Epoch
+	isFirstBaseRun := self.Role == fleet.RoleBase && len(runs.GetState().Epochs) == 0
+	if isFirstBaseRun {
+		epoch = runs.AddRun() // It is saved with KnownGeneration, which no later run can compute.
+	} else if epoch, err = runs.BeginRun(); err != nil && self.Role == fleet.RoleBase {
 		epoch = runs.BorrowEpoch()
 	}
 	n := &Node{
@@ -150,6 +154,10 @@ func Open(options Options) (*Node, error) {
 	ledger.Watch(n.countFact)
 	if n.archive, err = archive.Open(options.FS, filepath.Join(options.StoreDirectory, "gossip"), ledger, n.Keyring); err != nil {
 		return nil, err
+	}
+	if isFirstBaseRun {
+		runs.Update(func(own *lineage.State) { own.KnownGeneration = ledger.GetGeneration() - 1 })
+		_ = runs.Save()
 	}
 	ledger.IsEarlierRun = runs.GetState().IsEarlierRun
 	if n.Identity.Role != fleet.RoleBase {

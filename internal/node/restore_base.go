@@ -118,9 +118,6 @@ func (n *Node) beginTakeover(evidence string) {
 // resumeTakeover continues from the lineage and the archive at a start. The caller holds the mutex.
 func (n *Node) resumeTakeover() {
 	own, ledger := n.Lineage.GetState(), n.state.Ledger
-	if len(own.Epochs) == 1 {
-		n.Lineage.Update(func(own *lineage.State) { own.KnownGeneration = ledger.GetGeneration() - 1 })
-	}
 	if own.IsCatchingUp && own.Token == 0 {
 		n.beginTakeover("the store is a copy")
 	}

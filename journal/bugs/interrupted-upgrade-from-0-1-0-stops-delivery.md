@@ -1,4 +1,4 @@
-# A crash in the first start after 0.1.0 makes the base take itself for restored (open)
+# A crash in the first start after 0.1.0 makes the base take itself for restored
 
 Finder: a tester (a model), with the script `interrupted_upgrade_from_0_1_0_stops_delivery`.
 
@@ -6,6 +6,6 @@ Symptom: the fault `history_lost`. Files on relays are held until `confirm` or `
 
 Cause: `node.Open` saves the first epoch before `KnownGeneration` is set, and no later start sets it.
 
-Not fixed, for lack of time. An untested plan: delay the save of a base's first epoch until the archive is open, and save both together.
+Fix: a base saves its first epoch only once the archive is open, together with `KnownGeneration`. The archive is only read until then.
 
-Test: the case in `upgrade/`, expected to fail.
+Tests: the case in `upgrade/`, and `TestInterruptedFirstRunOfABaseKeepsTheGenerationOfItsArchive`.

@@ -140,14 +140,16 @@ func (l *Lineage) Update(change func(*State)) {
 	l.revision++
 }
 
-// BeginRun adds a random epoch and saves it. After an error the epoch is still valid, and the next
-// [Lineage.Save] includes it.
-func (l *Lineage) BeginRun() (fleet.Epoch, error) {
+// BeginRun is [Lineage.AddRun] and [Lineage.Save]. After an error the epoch is still valid.
+func (l *Lineage) BeginRun() (fleet.Epoch, error) { return l.AddRun(), l.Save() }
+
+// AddRun adds a random epoch, which the next [Lineage.Save] includes.
+func (l *Lineage) AddRun() fleet.Epoch {
 	epoch := fleet.GenerateEpoch()
 	l.Update(func(s *State) {
 		s.Epochs = append(slices.Clip(s.Epochs[max(len(s.Epochs)+1-maxEpochCount, 0):]), epoch)
 	})
-	return epoch, l.Save()
+	return epoch
 }
 
 // BorrowEpoch replaces the result of a failed [Lineage.BeginRun] with an epoch that later runs recognize
