@@ -261,7 +261,10 @@ func (s *Station) enforceCopyLimits(requiredBytes int64, needsQuota bool) {
 	hasCollected := false
 	for {
 		s.mutex.Lock()
-		excessBytes := s.totals.pendingBytes + s.totals.retainedBytes + s.reservedBytes - s.options.QuotaBytes
+		excessBytes := s.totals.pendingBytes + s.totals.retainedBytes + s.reservedBytes - s.quotaExemptBytes - s.options.QuotaBytes
+		if hasCollected {
+			excessBytes -= s.deltas.replacedBytes
+		}
 		s.mutex.Unlock()
 		if !needsQuota {
 			excessBytes = 0

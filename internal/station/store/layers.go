@@ -23,6 +23,8 @@ type deltaTable struct {
 	renameMutex sync.RWMutex
 	// replacementBytes is the disk space that stays free for the largest replacement.
 	replacementBytes int64
+	// replacedBytes is the size of the payloads that others have replaced, and that stay only until their expiry.
+	replacedBytes int64
 	// chainBytes is the size that the basis files of the chains with an unsettled delta will have.
 	chainBytes int64
 	// awaitsExpiry reports that [Station.awaitsExpiry] is true for a retained source.
@@ -192,8 +194,11 @@ func (s *Station) collectLayers() {
 		}
 	}
 	s.markKeptCopies(isNeeded)
-	s.deltas.awaitsExpiry = false
+	s.deltas.awaitsExpiry, s.deltas.replacedBytes = false, 0
 	for _, src := range s.deltas.sources {
+		if !isNeeded[src] && (src.status == statusObsolete || src.status == statusRetained && s.awaitsExpiry(src)) {
+			s.deltas.replacedBytes += src.SizeBytes
+		}
 		switch {
 		case src.status != statusRetained:
 		case s.awaitsExpiry(src):

@@ -83,10 +83,18 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 	} else if keptBytes := max(s.deltas.replacementBytes, a.replacementBytes); keptBytes > 0 {
 		otherDiskBytes += keptBytes + replacementSlackBytes
 	}
+	// The replacement of a whole payload frees as much of the quota as it takes.
+	needsQuota := a.replaced == nil || a.replaced.isInquiry() || a.replaced.secret.Delta.HasReference()
+	addReservation := func(deltaBytes int64) {
+		s.reservedBytes += deltaBytes
+		if !needsQuota {
+			s.quotaExemptBytes += deltaBytes
+		}
+	}
+	addReservation(sizeBytes)
 	// release is called with s.mutex held, so that a commit turns reserved into used bytes atomically.
-	s.reservedBytes += sizeBytes
 	release = sync.OnceFunc(func() {
-		s.reservedBytes -= sizeBytes
+		addReservation(-sizeBytes)
 		if s.reservationEnded != nil {
 			close(s.reservationEnded)
 			s.reservationEnded = nil
@@ -98,8 +106,6 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 		err = fmt.Errorf("backlog %w: %s required, %s available",
 			piece.ErrQuotaExceeded, display.FormatBytes(sizeBytes), display.FormatBytes(max(availableBytes, 0)))
 	} else {
-		// The replacement of a whole payload frees as much of the quota as it takes.
-		needsQuota := a.replaced == nil || a.replaced.isInquiry() || a.replaced.secret.Delta.HasReference()
 		s.mutex.Unlock()
 		err = s.checkDiskSpace(sizeBytes, otherDiskBytes, !a.sparesCopies, needsQuota)
 		s.mutex.Lock()
@@ -109,7 +115,7 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 		s.deltas.replacementBytes = max(s.deltas.replacementBytes, a.replacementBytes)
 		return release, nil
 	}
-	s.reservedBytes -= sizeBytes // A refusal wakes no acceptance, or it would repeat at once.
+	addReservation(-sizeBytes) // A refusal wakes no acceptance, or it would repeat at once.
 	if claimedBytes > 0 {
 		err = fmt.Errorf("%w; %s are kept for watched files that were refused earlier", err, display.FormatBytes(claimedBytes))
 	}

@@ -2,8 +2,10 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"courier/internal/format/manifest"
+	"courier/internal/station/store/ingest"
 	"courier/internal/storage/vfs"
 )
 
@@ -23,6 +25,30 @@ func TestReplacementDropsCopiesOnlyForDiskSpace(t *testing.T) {
 			}
 			if copyBytes := f.getCopyBytes(); copyBytes != expectedBytes {
 				t.Errorf("the copies have %d bytes, expected %d", copyBytes, expectedBytes)
+			}
+		})
+	}
+}
+
+func TestNewFileBesideAReplacementDropsNoCopy(t *testing.T) {
+	for _, phase := range []string{"reserved", "committed"} {
+		t.Run(phase, func(t *testing.T) {
+			f := newFixture(t)
+			f.storeOnlyCopy("copy", 500e3)
+			id := f.acceptContent("blocking", generateContent("blocking", 400e3)).ID
+			f.options.QuotaBytes = 1e6
+			if phase == "committed" {
+				f.ReplacePayloads(t.Context(), []manifest.FileID{id})
+			} else if _, err := f.reserveSpace(&acceptance{Input: ingest.NewDerivedInput(t.Context(), newRequest("blocking"), nil, 400e3, time.Time{}), replaced: f.sources.Get(id)}, 400e3); err != nil {
+				t.Fatal(err)
+			}
+			f.acceptContent("small", generateContent("small", 100))
+			if copyBytes := f.getCopyBytes(); copyBytes != 500e3 {
+				t.Errorf("the copies have %d bytes, expected 500000", copyBytes)
+			}
+			f.acceptContent("large", generateContent("large", 150e3))
+			if copyBytes := f.getCopyBytes(); copyBytes != 0 {
+				t.Errorf("the copies have %d bytes beside 550100 pending bytes, expected 0", copyBytes)
 			}
 		})
 	}

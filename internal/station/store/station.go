@@ -162,6 +162,7 @@ type Station struct {
 	unreadableSpools  []string              // paths; only replaced
 	totals            inventoryTotals
 	reservedBytes     int64         // by acceptances in progress
+	quotaExemptBytes  int64         // the part of reservedBytes that replaces whole payloads
 	reservationEnded  chan struct{} // nil while no acceptance waits
 	intake            quota.IntakeMeter
 	// committingCount counts the reservations of the small files that are read and not yet durable.
