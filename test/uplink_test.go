@@ -138,6 +138,21 @@ func TestRcloneHookMovesEveryVersionAndEndsWithTheNewest(t *testing.T) {
 	}
 }
 
+func TestRcloneHookReplacesAGrowingCopyInOneAttempt(t *testing.T) {
+	t.Parallel()
+	script, remote, source := findRcloneHook(t), t.TempDir(), filepath.Join(t.TempDir(), "growing")
+	for _, content := range []string{"one", "one two"} {
+		requireSuccess(t, os.WriteFile(source, []byte(content), 0o644))
+		command := exec.Command(script, "move", remote)
+		command.Env = append(os.Environ(), "RCLONE_CONFIG="+os.DevNull, "RCLONE_RETRIES=1", "COURIER_DESTINATION="+source, "COURIER_IS_GROWING=true",
+			"COURIER_STATION=north", "COURIER_PATH=day", "COURIER_SOURCE_PATH=day", "COURIER_FILE_ID=1")
+		output, err := command.CombinedOutput()
+		if uploaded, _ := os.ReadFile(filepath.Join(remote, "growing/north/day")); err != nil || string(uploaded) != content {
+			t.Fatalf("the remote has %q, expected %q; the hook gave %v:\n%s", uploaded, content, err, output)
+		}
+	}
+}
+
 func TestRcloneHookCarriesAGrowingFileUntilItIsFinished(t *testing.T) {
 	t.Parallel()
 	script, watched, remote := findRcloneHook(t), t.TempDir(), filepath.Join(t.TempDir(), "remote")

@@ -52,7 +52,8 @@ growing_copy=${prefix}growing/$COURIER_STATION/$escaped_path
 partial_copy=${prefix}partial/$COURIER_FILE_ID
 if [ "${COURIER_IS_GROWING-}" = true ]; then
     # The base may append to the file during the upload, which then ends at the initial size.
-    rclone copyto --copy-links --ignore-times --local-no-check-updated -- "$link_directory/file" "$growing_copy"
+    # As a flag, no_check_updated would also apply to a local remote, whose earlier copy then fails the size check.
+    rclone copyto --copy-links --ignore-times -- ":local,no_check_updated:$link_directory/file" "$growing_copy"
     exit
 fi
 
