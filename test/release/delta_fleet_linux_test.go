@@ -66,6 +66,7 @@ func extractDeltaFleet(t *testing.T) deltaFleet { return extractFleetInPlace(t, 
 // extractFleetInPlace returns the fleet in archivePath as an upgrade in place finds it, with no node started.
 func extractFleetInPlace(t *testing.T, archivePath string) deltaFleet {
 	f := openDeltaFleet(t)
+	f.mountFleetDisk()
 	runTar(t, "-xzf", archivePath, "-C", f.directory)
 	requireSuccess(t, filepath.WalkDir(f.directory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && selfIdentifyingFormats[entry.Name()] != "" {
@@ -73,6 +74,7 @@ func extractFleetInPlace(t *testing.T, archivePath string) deltaFleet {
 		}
 		return err
 	}))
+	f.interruptConversions()
 	return f
 }
 

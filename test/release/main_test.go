@@ -108,9 +108,11 @@ func openFleet(t *testing.T, directory string) *pinnedFleet {
 // extractFleet returns a copy of the archived fleet, with no node started.
 func extractFleet(t *testing.T) *pinnedFleet {
 	t.Helper()
-	directory := t.TempDir()
-	runTar(t, "-xzf", storesArchive, "-C", directory)
-	return openFleet(t, directory)
+	f := openFleet(t, t.TempDir())
+	f.mountFleetDisk()
+	runTar(t, "-xzf", storesArchive, "-C", f.directory)
+	f.interruptConversions()
+	return f
 }
 
 func runTar(t *testing.T, arguments ...string) {

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package release
+
+func (*pinnedFleet) mountFleetDisk()       {}
+func (*pinnedFleet) interruptConversions() {}
