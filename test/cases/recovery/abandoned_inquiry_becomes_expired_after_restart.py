@@ -10,7 +10,7 @@ CONTROL=1: the directory returns without a restart.
 """
 import shutil
 
-from recovery_harness import (HOOK_CONFIG, IS_CONTROL, SOURCE_DIRECTORY, Node, generate_content, list_tree, report_verdict, require_condition,
+from operator_harness import (HOOK_CONFIG, IS_CONTROL, SOURCE_DIRECTORY, Node, generate_content, list_tree, report_verdict, require_condition,
                               wait_until, write_source)
 
 PAIR_COUNT = 30

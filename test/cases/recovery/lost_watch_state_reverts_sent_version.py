@@ -14,7 +14,7 @@ import os
 import shutil
 import signal
 
-from recovery_harness import (IS_CONTROL, SOURCE_DIRECTORY, Node, generate_content, read_file, report_verdict, require_condition, write_source)
+from operator_harness import (IS_CONTROL, SOURCE_DIRECTORY, Node, generate_content, read_file, report_verdict, require_condition, write_source)
 
 TRIGGER = "" if IS_CONTROL else os.environ.get("TRIGGER", "kill")
 

@@ -15,7 +15,7 @@ import shutil
 import socket
 from contextlib import suppress
 
-from recovery_harness import IS_CONTROL, Link, Node, generate_content, report_verdict, require_condition, wait_until
+from operator_harness import IS_CONTROL, Link, Node, generate_content, report_verdict, require_condition, wait_until
 
 
 class LimitedLink(Link):

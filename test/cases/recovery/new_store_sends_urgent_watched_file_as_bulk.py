@@ -10,7 +10,7 @@ CONTROL=1: the station keeps its store.
 """
 import shutil
 
-from recovery_harness import IS_CONTROL, SOURCE_DIRECTORY, Node, generate_content, report_verdict, require_condition, write_source
+from operator_harness import IS_CONTROL, SOURCE_DIRECTORY, Node, generate_content, report_verdict, require_condition, write_source
 
 write_source("events/quake", generate_content())
 base, truck = Node("base", "base"), Node("truck", "relay")

@@ -14,7 +14,7 @@ import socket
 import threading
 from contextlib import suppress
 
-from recovery_harness import IS_CONTROL, Link, Node, generate_content, read_file, report_verdict, require_condition, write_source
+from operator_harness import IS_CONTROL, Link, Node, generate_content, read_file, report_verdict, require_condition, write_source
 
 
 class ShortLink(Link):

@@ -10,7 +10,7 @@ CONTROL=1: the backup is taken after the delivery.
 """
 import subprocess
 
-from recovery_harness import IS_CONTROL, SOURCE_DIRECTORY, Node, generate_content, report_verdict, require_condition, write_source
+from operator_harness import IS_CONTROL, SOURCE_DIRECTORY, Node, generate_content, report_verdict, require_condition, write_source
 
 
 def make_round_trip() -> None:

@@ -10,7 +10,7 @@ CONTROL=1: the station stays on the interim store.
 """
 import shutil
 
-from recovery_harness import IS_CONTROL, WORK_DIRECTORY, Node, read_file, report_verdict, require_condition
+from operator_harness import IS_CONTROL, WORK_DIRECTORY, Node, read_file, report_verdict, require_condition
 
 
 def deliver_version(relay: Node, content: bytes) -> None:

@@ -7,17 +7,17 @@ CONTROL=1 uses the pattern "camera/".
 """
 import os
 
-import recovery_harness
-from recovery_harness import BINARY, IS_CONTROL, Node, report_verdict
+import operator_harness
+from operator_harness import BINARY, IS_CONTROL, Node, report_verdict
 
 pattern = "camera/" if IS_CONTROL else "/"
-recovery_harness.BINARY = os.environ["COURIER_0_3_0"]
+operator_harness.BINARY = os.environ["COURIER_0_3_0"]
 base = Node("base", "base", is_started=False)
-base.start_daemon(recovery_harness.BINARY)
+base.start_daemon(operator_harness.BINARY)
 for standing_pattern in (pattern, "events"):
     base.run_command("request", "expedite", "--standing", standing_pattern)
 base.stop_daemon()
-recovery_harness.BINARY = BINARY
+operator_harness.BINARY = BINARY
 base.start_daemon()
 result = base.run_command("request", "cancel", pattern, check=False)
 remaining = base.run_command("request", "list").stdout.splitlines()
