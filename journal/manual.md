@@ -41,3 +41,6 @@ These still hold. They are too rare, or too close to the implementation, to help
 | restores | `recover` takes every stopped store on FAT for restored. A base whose work directory is the original is not restored, so a base that moves to another work directory turns the `lineage` in the old one into a copy. It refuses a work directory that another base is using. |
 | restores | A relay that does not know a restored station's lost files must first serve it, and then bring the base's answer to a piece query from after the restore. That station takes no file from before the restore for the newest version of its path. |
 | restores | A file is undecided if a later row has no ack, if a restored station may have lost a later row, or if its station has yet to order two of its runs. Its hook waits too. |
+| compression | Acceptances may spend 5% of the time on it, after a burst of 0.5 s, at a nominal 20 s per GB and core, or 150 for recoding. They always compress if a link or the disk is slower than the method, or if 32,768 files travel alone. A parked relay, or a station without a contact, allows half of the time. No improvement starts during an acceptance, or while contacts use half of the disk's time. |
+| parity | An idle station fills a quarter of its cache ahead of contacts, for payloads above 72 MiB. A smaller one costs one sequential read. |
+| base | Blocks that arrive at 4 MiB/s or more stay in the page cache for up to 30 s. For a compressed payload of 32 MiB or more, the base requests the last data piece first. 64 files of up to 16 KiB, or 32 KiB with quick fsyncs, share a `syncfs`, unless that takes over a second. |
