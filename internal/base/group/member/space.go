@@ -17,7 +17,7 @@ const (
 
 func (m *Member) pollFreeSpace() {
 	for isRunning := true; isRunning; isRunning = sleep(m.lifetime, reportInterval) {
-		space, _ := m.options.FS.GetSpace(m.options.Files.Directory) // A disk that fails has no space.
+		space, _ := m.mirror.GetSpace(m.options.Files.Directory) // A disk that fails has no space.
 		m.mutex.Lock()
 		m.freeBytes = space.FreeBytes
 		m.mutex.Unlock()

@@ -127,7 +127,7 @@ func (f *FS) ConfirmLeadership() error {
 
 // GetSpace reports no more than a majority can store.
 func (f *FS) GetSpace(path string) (vfs.Space, error) {
-	space, err := f.disk.GetSpace(path)
+	space, err := f.mirror.GetSpace(path)
 	space.FreeBytes = max(0, min(space.FreeBytes, f.group.GetFreeBytes())-min(space.TotalBytes/reservedDiskShare, maxReservedBytes))
 	return space, err
 }

@@ -288,25 +288,50 @@ func TestAbsentMemberGetsAFileThatUplinksHaveTaken(t *testing.T) {
 	}
 }
 
-func TestAbsentMemberPinsATenthOfTheDiskAtMost(t *testing.T) {
-	const capacityBytes = 40 * blobBytes
+func TestContentIsPinnedUntilLessThanATenthOfTheDiskIsFree(t *testing.T) {
+	const fileCount, capacityBytes = 20, 40 * blobBytes
 	w, expected := newWorld(t), newDisk(t)
 	w.machines[2].cutPower(nil)
-	w.leader.disk.SetCapacity(capacityBytes)
-	w.machines[1].disk.SetCapacity(capacityBytes)
-	for id := range uint64(12) {
-		path, content := fmt.Sprint("/work/output/", id), generateBytes(id, blobBytes)
-		requireSuccess(t, deliverFile(w.fs, path, id, content), deliverFile(expected, path, id, content))
-	}
-	w.waitUntilCurrent(w.machines[:2]...)
 	for _, m := range w.machines[:2] {
-		waitUntil(t, "the oldest content is released", func() bool { return m.getProgress().PinnedBytes <= capacityBytes/10 })
+		m.disk.SetCapacity(capacityBytes)
+	}
+	getFreeBytes := func(disk vfs.FS) int64 {
+		space, err := disk.GetSpace("/work/staging")
+		requireSuccess(t, err)
+		return space.FreeBytes
+	}
+	deliverAndTakeFiles := func() {
+		for id := range uint64(fileCount) {
+			path, content := fmt.Sprint("/work/output/", id), generateBytes(id, blobBytes)
+			requireSuccess(t, deliverFile(w.fs, path, id, content), stageFile(expected, path, content))
+		}
+		w.waitUntilCurrent(w.machines[:2]...)
+		for _, m := range w.machines[:2] {
+			walkFiles(m.disk, "/work/output", func(path string, _ fs.FileInfo) { requireSuccess(t, m.disk.Remove(path)) })
+		}
+	}
+	deliverAndTakeFiles()
+	if freeBytes := getFreeBytes(w.fs); freeBytes < capacityBytes*3/4 {
+		t.Errorf("the base sees %d free bytes, expected all but a tenth and its reserve of %d", freeBytes, capacityBytes)
+	}
+	w.machines[2].start()
+	w.waitUntilCurrent(w.machines[2])
+	if actual, expected := summarizeFiles(t, w.machines[2].disk), summarizeFiles(t, expected); !maps.Equal(actual, expected) {
+		t.Errorf("the member has %d files, expected %d", len(actual), len(expected))
+	}
+
+	waitUntil(t, "all content is released", func() bool {
+		return min(getFreeBytes(w.machines[0].disk), getFreeBytes(w.machines[1].disk)) > capacityBytes-blobBytes
+	})
+	w.machines[2].cutPower(nil)
+	deliverAndTakeFiles()
+	for _, m := range w.machines[:2] {
+		requireSuccess(t, vfs.WriteFileAtomic(m.disk, "/work/other", make([]byte, getFreeBytes(m.disk)-2*blobBytes), 0o600))
+		waitUntil(t, "the oldest content is released", func() bool { return getFreeBytes(m.disk) >= capacityBytes/10 })
 		if m.getProgress().PinnedBytes == 0 {
 			t.Errorf("member %d keeps nothing for the absent one", m.id)
 		}
 	}
-	w.machines[2].start()
-	w.compareFiles(expected)
 }
 
 func TestFollowerKeepsWhatIsInTheWayOfADelivery(t *testing.T) {

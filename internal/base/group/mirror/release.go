@@ -18,8 +18,8 @@ const (
 	releaseInterval = 250 * time.Millisecond
 	// unusedBlobLifetime is how long a blob that was copied ahead waits for its delivery. It is copied again afterwards.
 	unusedBlobLifetime = 10 * time.Minute
-	// A member pins at most 1/pinnedDiskShare of its disk for the others, and no more than is free.
-	pinnedDiskShare = 10
+	// A member pins content for the others while 1/freeDiskShare of its disk is free, and otherwise no more than is free.
+	freeDiskShare = 10
 )
 
 var maxOpenBlobCount = vfs.GetDescriptorShare(16)
@@ -285,12 +285,24 @@ func (m *Mirror) runReleases(ctx context.Context) {
 	}
 }
 
-func (m *Mirror) releaseContents() {
-	var budgetBytes int64
-	if space, err := m.fs.GetSpace(m.layout.Directory); err == nil {
-		budgetBytes = min(space.TotalBytes/pinnedDiskShare, space.FreeBytes)
+// GetSpace counts the content that is pinned beyond 1/freeDiskShare of its disk as free, because new files displace it. That
+// is too much while its files are still in the tree, until less than that share is really free.
+func (m *Mirror) GetSpace(path string) (vfs.Space, error) {
+	space, err := m.fs.GetSpace(path)
+	surplusBytes := m.GetProgress().PinnedBytes - space.TotalBytes/freeDiskShare
+	if err != nil || surplusBytes <= 0 {
+		return space, err
 	}
-	segments, blobs := m.takeReleased(budgetBytes)
+	info, err := m.fs.Stat(path)
+	if own, ownErr := m.fs.Stat(m.layout.Directory); err == nil && ownErr == nil && vfs.IsSameDevice(info, own) {
+		space.FreeBytes = min(space.TotalBytes, space.FreeBytes+surplusBytes)
+	}
+	return space, err
+}
+
+func (m *Mirror) releaseContents() {
+	space, _ := m.GetSpace(m.layout.Directory) // A disk that fails has no space.
+	segments, blobs := m.takeReleased(space.FreeBytes)
 	var staged []serial
 	for _, s := range segments {
 		// The staged files of a command that a copy of the directories has overtaken are not needed either.
