@@ -71,7 +71,7 @@ type machine struct {
 	completeCount int
 	proposedTerms map[version]uint64
 	requests      []group.ContentRequest
-	stateRequest  *group.StateRequest
+	requiredIndex uint64
 }
 
 func getLastIndex(rows []row) uint64 {
@@ -113,7 +113,7 @@ func (m *machine) start() {
 }
 
 func (m *machine) crash() {
-	m.replica, m.status, m.requests, m.stateRequest, m.isPaused = nil, group.Status{}, nil, nil, false
+	m.replica, m.status, m.requests, m.requiredIndex, m.isPaused = nil, group.Status{}, nil, 0, false
 	m.queue, m.isSource = nil, false
 	m.disk.files = m.disk.files.Crash(m.random)
 }
@@ -165,9 +165,7 @@ func (m *machine) flush() {
 			m.requests = append(m.requests, request)
 		}
 	}
-	if output.StateRequest != nil {
-		m.stateRequest = output.StateRequest
-	}
+	m.requiredIndex = max(m.requiredIndex, output.RequiredIndex)
 	earlierTerm := m.status.AppliedTerm
 	if m.status = m.replica.GetStatus(); m.hasDroppedRows() {
 		for _, r := range m.queue {
@@ -177,9 +175,9 @@ func (m *machine) flush() {
 		if m.status.AppliedTerm > earlierTerm {
 			maps.DeleteFunc(m.disk.contents, func(v version, term uint64) bool { return !m.hasRow[v] && term < m.status.AppliedTerm })
 		}
-	} else if len(m.status.Members) > 0 {
+	} else {
 		m.counts["flushes without the state of the log"]++
-		m.stateRequest = &group.StateRequest{From: m.status.Members[m.random.IntN(len(m.status.Members))].ID, CommandIndex: m.status.DroppedIndex}
+		m.requiredIndex = max(m.requiredIndex, m.status.DroppedIndex)
 	}
 	m.checkStatus(m)
 }
@@ -229,18 +227,18 @@ func (m *machine) tryRequest(request group.ContentRequest) (isDone bool) {
 }
 
 func (m *machine) copyState() {
-	if m.stateRequest == nil || m.random.IntN(4) > 0 {
+	if m.requiredIndex == 0 || m.random.IntN(4) > 0 {
 		return
 	}
-	if source := m.findSource(m, m.stateRequest.From); source != nil && source.isSource {
+	if source := m.findSource(m, m.machines[m.random.IntN(len(m.machines))].id); source != nil && source.isSource {
 		for _, r := range source.rows {
-			if r.index <= m.stateRequest.CommandIndex {
+			if r.index <= m.requiredIndex {
 				m.applyRow(r)
 			}
 		}
 		m.counts["state copies"]++
 	}
-	m.stateRequest = nil
+	m.requiredIndex = 0
 }
 
 func (m *machine) repairContent() {

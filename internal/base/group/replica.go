@@ -46,13 +46,6 @@ type Command struct {
 	Data  []byte
 }
 
-// StateRequest asks the host to copy the effect of the commands up to CommandIndex from another member's host, because
-// the log no longer has them. It is repeated until [Progress.DurableIndex] has reached that index.
-type StateRequest struct {
-	From         MemberID
-	CommandIndex uint64
-}
-
 // Output is the work of the host.
 type Output struct {
 	// Commands are applied in order, before anything else. The host skips those whose index it already has. If its state
@@ -60,7 +53,9 @@ type Output struct {
 	Commands        []Command
 	Messages        []Message
 	ContentRequests []ContentRequest
-	StateRequest    *StateRequest
+	// RequiredIndex, unless 0, asks the host to copy the effect of the commands up to it from another member's host, because
+	// the leader's log no longer has them. It is repeated until [Progress.DurableIndex] has reached it.
+	RequiredIndex uint64
 }
 
 // Replica is one member's part of the protocol. It is not safe for concurrent use.
@@ -163,7 +158,7 @@ func (r *Replica) stepRaft(message *raftpb.Message) error {
 			if r.heldSnapshot == nil {
 				r.heldSnapshot, r.heldCommandIndex = message, snapshot.CommandIndex
 			}
-			r.output.StateRequest = &StateRequest{from, snapshot.CommandIndex}
+			r.output.RequiredIndex = snapshot.CommandIndex
 			return nil
 		}
 	}

@@ -185,8 +185,8 @@ func (r *replicaRun) flush() (group.Status, error) {
 	}
 	r.mirror.Release(status.ReleaseIndex, status.DroppedIndex)
 	r.mirror.Enqueue(output.Commands)
-	if output.StateRequest != nil {
-		r.mirror.RequestState(output.StateRequest.CommandIndex)
+	if output.RequiredIndex != 0 {
+		r.mirror.RequestState(output.RequiredIndex)
 	}
 	progress := r.mirror.GetProgress()
 	if status.Leader != 0 {
