@@ -38,7 +38,8 @@ With --seeds, simulate only the first policy, on each fleet description with eac
 and print how each fleet differs from the first. No report is written.
 
 Exit codes: 0 finished, 1 failure or a violated promise, 2 invalid usage.`,
-		Example: `  courier compare smoke
+		Example: `  courier scenario generate govan govan
+  courier compare govan
   courier compare govan --policy ` + policy.DefaultName + ` --policy bound --deadline 48h --output govan.html
   courier compare --seeds 1-5 fleet.toml one-more-drone.toml`,
 		Args: cobra.MinimumNArgs(1),

@@ -44,8 +44,9 @@ With --machines, play only this machine's share until the contacts end, and writ
 a part for 'courier merge-parts'. The same command resumes an interrupted share.
 
 Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`,
-		Example: "  courier emulate govan --output-directory run --offered-days 2 --scale 0.002",
-		Args:    cobra.ExactArgs(1),
+		Example: `  courier scenario generate govan govan
+  courier emulate govan --output-directory run --offered-days 2 --scale 0.002`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if options.OutputDirectory == "" && !share.enrollsGroup {
 				return newUsageError("--output-directory is required")

@@ -78,7 +78,7 @@ stolen, run 'courier revoke' first.`,
 	flags := command.Flags()
 	flags.StringVar(&options.enrollment.Name, "name", "", "the node's `NAME`, unique in the fleet")
 	flags.StringVar(&options.role, "role", "", "the node's `ROLE`: base, station or relay")
-	flags.StringVar(&options.enrollment.Kind, "kind", "", "a relay's vehicle `KIND`, such as truck or drone; a new relay is forecast like others of its kind")
+	flags.StringVar(&options.enrollment.Kind, "kind", "", "a relay's `KIND`, such as truck, drone, or gateway for one with a permanent link to the base; a new relay is forecast like others of its kind")
 	flags.Var(&options.quota, "quota", "disk space for undelivered data")
 	flags.StringVar(&options.outputDirectory, "output-directory", config.Default().OutputDirectory, "the base's output `DIRECTORY`, absolute or relative to NODE_DIRECTORY")
 	flags.BoolVar(&options.enrollment.Replace, "replace", false, "replace the machine that has this name")

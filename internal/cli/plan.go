@@ -68,6 +68,7 @@ such as 2027-03-01 14:30, in UTC unless they have an offset.`,
 	addNodeDirectoryFlag(command)
 	command.Flags().StringVar(&start, "start", "now", "`TIME` from which the plan's seconds count: a UTC date or time, or a duration from now")
 	command.Flags().StringToStringVar(&names, "name", nil, "`NUMBER=NODE` names a node of an ION or HDTN plan; repeatable (default node-NUMBER)")
+	command.Flags().Lookup("name").DefValue = "" // The help would add a second default, "[]".
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	return command
 }

@@ -22,7 +22,7 @@ has superseded, and delete them if --yes is given. PATTERN is as in 'courier fil
 but cannot start with the station's name.
 
 A file that could not take its path is the only copy of its data, and is always kept. So is
-a version that was edited or awaits the delivery hook, and one whose newest version is
+a version that was edited or awaits its upload, and one whose newest version is
 neither intact at the base nor archived. With --yes, 'courier verify' also stops
 reporting the superseded versions that another program has removed.
 

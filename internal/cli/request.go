@@ -81,7 +81,7 @@ func newRequestActionCommand(action api.RequestAction, summary, subject string) 
 		command.Flags().BoolVar(&request.IsStanding, "standing", false, "also expedite future matches, until the selection is cancelled")
 	}
 	if action == api.RequestResend {
-		command.Flags().BoolVar(&request.IsUnarchived, "unarchived", false, "select every version that the base lacks and its delivery hook has not archived")
+		command.Flags().BoolVar(&request.IsUnarchived, "unarchived", false, "select every version that the base lacks and has not uploaded")
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object per file")
 	return command

@@ -53,7 +53,7 @@ type Config struct {
 	// GroupListen is not written if it is empty, because release 0.4.0 refuses the key.
 	GroupListen string `toml:"group_listen,omitempty" comment:"Base: HOST:PORT on which a member of a base group accepts the other members."`
 
-	StatusListen string     `toml:"status_listen" comment:"HOST:PORT of the read-only status page and metrics. Port 0 selects a free port; empty disables them."`
+	StatusListen string     `toml:"status_listen" comment:"HOST:PORT of the status page and metrics. Port 0 selects a free port; empty disables them."`
 	ContactHook  []string   `toml:"contact_hook" comment:"Program and arguments to run when the contact state changes."`
 	InboxHook    []string   `toml:"inbox_hook" comment:"Program and arguments to run for each pushed file that arrives in inbox/."`
 	LogLevel     slog.Level `toml:"log_level" comment:"debug, info, warn or error."`
