@@ -94,9 +94,11 @@ func (s *Store) ListPrefixes() []piece.Prefix {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var prefixes []piece.Prefix
-	for id, file := range s.files {
-		for _, r := range file.listResumable() {
-			prefixes = append(prefixes, piece.Prefix{ID: piece.ID{File: id, Index: r.Index}, StripeCount: r.FirstStripe})
+	for _, files := range s.filesByState[:stateAssembling] { // The other states take no block, and can have tens of thousands of members.
+		for id, file := range files {
+			for _, r := range file.listResumable() {
+				prefixes = append(prefixes, piece.Prefix{ID: piece.ID{File: id, Index: r.Index}, StripeCount: r.FirstStripe})
+			}
 		}
 	}
 	return prefixes
