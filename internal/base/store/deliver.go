@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -35,8 +34,12 @@ const (
 	maxPausedBytes = 256 << 20
 )
 
-// partFileCount files take a quick disk longer than the fsyncs of a batch.
-const partFileCount = 2048
+const (
+	// partFileCount files take a quick disk longer than the fsyncs of a batch.
+	partFileCount = 2048
+	// A batch grows to about maxPartCount parts, because the hook and the files of known paths wait for its end.
+	maxPartCount = 24
+)
 
 // runDeliverer delivers files as they become verified. Those that do so during one batch share the
 // fsyncs of the next.
@@ -93,10 +96,10 @@ func (s *Store) deliverVerified(isDiskQuick bool) (hasRenamed bool) {
 	minPartLength = cmp.Or(s.options.partFileCount, minPartLength)
 	s.deliveries.LockTree()
 	defer s.deliveries.UnlockTree()
-	queue := s.listDeliverable()
+	queue := s.listDeliverable(0)
 	// Plans rely on the history, so none is made while it lacks a delivery.
 	err := s.deliveries.LogRenamed()
-	for err == nil && len(queue) > 0 {
+	for fileCount := 0; err == nil && len(queue) > 0; {
 		if err = s.layout.CheckMounted(s.fs); err != nil {
 			break
 		}
@@ -106,11 +109,14 @@ func (s *Store) deliverVerified(isDiskQuick bool) (hasRenamed bool) {
 		batch, waiting := s.deliveries.PlanBatch(queue)
 		batch = s.deferPinned(batch)
 		queue = waiting
-		s.deliveries.PublishBatch(batch, minPartLength, func(part []*delivery.Delivery) {
+		extension := &batchExtension{store: s, minPartLength: minPartLength, fileCount: fileCount + len(batch)}
+		s.deliveries.PublishBatch(batch, minPartLength, extension.planParts, func(part []*delivery.Delivery) {
 			hasRenamed = hasRenamed || slices.ContainsFunc(part, func(d *delivery.Delivery) bool { return d.Err == nil && d.NeedsRename() })
 			queue = append(queue, s.finishBatch(part)...)
 			err = s.deliveries.LogRenamed() // It includes the parts that it has failed to log.
+			extension.hasLogError.Store(err != nil)
 		})
+		queue, fileCount = append(queue, extension.waiting...), extension.fileCount
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -120,11 +126,21 @@ func (s *Store) deliverVerified(isDiskQuick bool) (hasRenamed bool) {
 	return hasRenamed && err == nil
 }
 
-// listDeliverable returns the verified files, except those on which a hold was placed during their assembly.
-func (s *Store) listDeliverable() (queue []*delivery.Delivery) {
+// listDeliverable returns the verified files that it has not yet listed, except those on which a hold was placed during their assembly.
+// Unless minCount is 0, it returns none if there are fewer, or if one is urgent.
+func (s *Store) listDeliverable(minCount int) (queue []*delivery.Delivery) {
 	s.mutex.Lock()
+	var files []*stagedFile
+	for _, file := range s.filesByState[stateVerified] {
+		if !file.isListed {
+			files = append(files, file)
+		}
+	}
+	if len(files) < minCount || minCount > 0 && s.hasUrgentVerified {
+		s.mutex.Unlock()
+		return nil
+	}
 	s.hasUrgentVerified, s.verifiedBytes = false, 0
-	files := slices.Collect(maps.Values(s.filesByState[stateVerified]))
 	s.mutex.Unlock()
 	slices.SortFunc(files, func(a, b *stagedFile) int { return a.ID.Compare(b.ID) })
 	settlement := s.deliveries.ReadSettlement() // after their assemblies, and without mutex, because it may wait
@@ -141,7 +157,7 @@ func (s *Store) listDeliverable() (queue []*delivery.Delivery) {
 				StagedID: file.ID, SourcePath: file.getDeliverable().Path, VerifiedStamp: file.verifiedStamp,
 				IsAgain: file.secret.Again, HasReference: file.secret.Delta.HasReference(), IsAnsweredInquiry: file.isDuplicate, IsMember: file.isMember(),
 			}
-			queue = append(queue, &deliveries[index])
+			queue, file.isListed = append(queue, &deliveries[index]), true
 		}
 	}
 	return queue
@@ -250,8 +266,9 @@ func (s deliverer) FinishLogging(batch []*delivery.Delivery, err error) {
 	var smallMembers []*stagedFile
 	for _, d := range batch {
 		file := s.files[d.StagedID]
-		file.err = err
-		if file.notifyChange(); err == nil {
+		if file.err = err; err != nil {
+			file.notifyChange()
+		} else {
 			s.setState(file, stateDelivered)
 			s.dependencies.acknowledgeIfReplaced(file.ID, d.Entry.ID)
 			s.dependencies.wakeDependents(file)

@@ -86,7 +86,7 @@ func (s *Store) setState(file *stagedFile, state fileState) {
 		}
 	}
 	delete(s.filesByState[file.state], file.ID)
-	file.state = state
+	file.state, file.isListed = state, false
 	if isHeld := state == stateHeld || s.awaitsExpansionSpace(file); isHeld != file.isReportedHeld {
 		file.isReportedHeld = isHeld
 		s.options.Observer.SetHeld(file.ID, isHeld)
@@ -103,11 +103,14 @@ func (s *Store) setState(file *stagedFile, state fileState) {
 		s.verifiedBytes += file.getContentBytes()
 		s.deliveryRequests.Notify()
 	}
-	file.notifyChange()
+	if !file.isMember() || state == stateDeferred || state == stateRemoved { // Its bundle would wake only to wait again.
+		file.notifyChange()
+	}
 	s.stateChanged.Broadcast()
 }
 
-// waitForChange releases mutex until the state or the error of file may have changed. It returns false at Close.
+// waitForChange releases mutex until the state or the error of file may have changed, or for a member until its delivery may have stopped.
+// It returns false at Close.
 func (s *Store) waitForChange(file *stagedFile) bool {
 	if file.changed == nil {
 		file.changed = make(chan struct{})

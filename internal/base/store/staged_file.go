@@ -32,6 +32,7 @@ type stagedFile struct {
 	unsyncedBytes    int64 // received since the last commit of the file began
 	unsyncedSince    time.Time
 	pieceEndTime     time.Time     // when the latest piece was finished
+	isListed         bool          // by listDeliverable, in its present state
 	changed          chan struct{} // nil unless a goroutine is in waitForChange
 	isJournaled      bool
 	signerGeneration uint64 // of the key that signed the manifest, or 0 if unknown

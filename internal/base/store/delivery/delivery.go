@@ -24,6 +24,8 @@ const (
 	filesPerRenamer = 64
 	// The kernel renames one file at a time, and threads spin on that lock. A second one checks its sources meanwhile.
 	maxRenamerCount = 2
+	// maxMergedPartCount renamed parts wait for the fsyncs of the history together.
+	maxMergedPartCount = 32
 )
 
 // A Delivery is one verified file and the plan for it.
@@ -81,19 +83,25 @@ func (d *Delivery) CountAttempt() bool {
 // goroutine. Before a rename, its intent and all ancestors of its destination are durable.
 //
 // The plans of a batch are independent, so it is split into parts of at least minPartLength files, which pass these steps as a pipeline.
-func (r *Registry) PublishBatch(batch []*Delivery, minPartLength int, finish func(part []*Delivery)) {
-	partCount := len(batch) / minPartLength
-	if partCount < 2 {
+// If it has such a part, extend runs on another goroutine, and may add results of [Registry.PlanExtension].
+func (r *Registry) PublishBatch(batch []*Delivery, minPartLength int, extend func(publish func(part []*Delivery)), finish func(part []*Delivery)) {
+	if len(batch) < minPartLength {
 		r.prepareBatch(batch)
 		r.beginRenames(batch)()
 		finish(batch)
 		return
 	}
-	prepared, renamed := make(chan []*Delivery, 1), make(chan []*Delivery, partCount)
+	planned, prepared, renamed := make(chan []*Delivery, 1), make(chan []*Delivery, 1), make(chan []*Delivery, maxMergedPartCount)
+	go func() {
+		defer close(planned)
+		for _, part := range SplitBatch(batch, minPartLength) {
+			planned <- part
+		}
+		extend(func(part []*Delivery) { planned <- part })
+	}()
 	go func() {
 		defer close(prepared)
-		for index := range partCount {
-			part := batch[index*len(batch)/partCount : (index+1)*len(batch)/partCount]
+		for part := range planned {
 			r.prepareBatch(part)
 			prepared <- part
 		}
@@ -116,6 +124,15 @@ func (r *Registry) PublishBatch(batch []*Delivery, minPartLength int, finish fun
 		}
 		finish(part)
 	}
+}
+
+// SplitBatch returns equal parts of batch, which have at least minPartLength files unless there is only one.
+func SplitBatch(batch []*Delivery, minPartLength int) (parts [][]*Delivery) {
+	partCount := max(len(batch)/minPartLength, 1)
+	for index := range partCount {
+		parts = append(parts, batch[index*len(batch)/partCount:(index+1)*len(batch)/partCount])
+	}
+	return parts
 }
 
 // selectRenames returns the deliveries of batch that need a rename and have not failed.

@@ -44,16 +44,16 @@ func (r *Registry) IsNewer(a, b *history.Entry) bool {
 func (r *Registry) PlanBatch(queue []*Delivery) (batch, waiting []*Delivery) {
 	p := r.newPlanner()
 	p.newestVersions, p.hasContent = make(map[history.PathKey]*history.Entry, len(queue)), make(map[history.ContentKey]bool, len(queue))
-	paths := make([]history.PathKey, len(queue))
-	for index, d := range queue {
-		paths[index] = d.Entry.PathKey()
+	for _, d := range queue {
 		if newest := p.newestVersions[d.Entry.PathKey()]; d.Entry.ID.IsFile() && (newest == nil || r.IsNewer(&d.Entry, newest)) {
 			p.newestVersions[d.Entry.PathKey()] = &d.Entry
 		}
 	}
-	p.isUnrelated, _ = r.history.SelectUnrelated(paths) // The lookups of each file report an error.
-	p.loadKnowledge(queue)
-	isPlanned := p.planUnrelated(queue)
+	p.loadQueue(queue)
+	isPlanned := make([]bool, len(queue))
+	if len(queue) >= 2*filesPerPlanner {
+		isPlanned = p.planUnrelated(queue)
+	}
 	batch = make([]*Delivery, 0, len(queue))
 	for i, d := range queue {
 		if d.IsUnrelated = p.isUnrelated[d.Entry.PathKey()]; d.Err == nil && !isPlanned[i] {
@@ -74,12 +74,36 @@ func (r *Registry) PlanBatch(queue []*Delivery) (batch, waiting []*Delivery) {
 	return batch, waiting
 }
 
-// planUnrelated plans those files of a long queue whose paths are new on several cores, and reports which they were.
+// PlanExtension is [Registry.PlanBatch] beside a running batch, which must have called [Registry.AdmitPinsBeside]. It plans only
+// the files that take a vacant path, of which neither the history nor that batch has a version, an ancestor or a descendant.
+// No such plan depends on how far the batch has got, and no pin can block it.
+func (r *Registry) PlanExtension(queue []*Delivery) (batch, waiting []*Delivery) {
+	p := r.newPlanner()
+	p.loadQueue(queue)
+	isPlanned := p.planUnrelated(queue)
+	for index, d := range queue {
+		isVacant := isPlanned[index] && d.Err == nil && d.decision == placement.TakePath && d.superseded == nil && d.conflictingPaths.isEmpty()
+		if isVacant && d.Entry.ID.IsFile() && r.treeMutex.claimPath(d.Entry.PathKey()) {
+			d.IsUnrelated, batch = true, append(batch, d)
+		} else {
+			waiting = append(waiting, d)
+		}
+	}
+	return batch, waiting
+}
+
+func (p *planner) loadQueue(queue []*Delivery) {
+	paths := make([]history.PathKey, len(queue))
+	for index, d := range queue {
+		paths[index] = d.Entry.PathKey()
+	}
+	p.isUnrelated, _ = p.registry.history.SelectUnrelated(paths) // The lookups of each file report an error.
+	p.loadKnowledge(queue)
+}
+
+// planUnrelated plans those files of queue whose paths are new on several cores, and reports which they were.
 func (p *planner) planUnrelated(queue []*Delivery) (isPlanned []bool) {
 	isPlanned = make([]bool, len(queue))
-	if len(queue) < 2*filesPerPlanner {
-		return isPlanned
-	}
 	var starts []int
 	for start := 0; start < len(queue); start += filesPerPlanner {
 		starts = append(starts, start)

@@ -14,9 +14,42 @@ type treeLock struct {
 	mutex   sync.Mutex // guards the fields below
 	changed sync.Cond  // on mutex
 	isHeld  bool
-	// batchPaths, if not nil, has every path that the holder may change: true for a file, and false for an ancestor.
-	batchPaths map[history.PathKey]bool
+	// batchPaths, if not nil, has every path that the holder may change.
+	batchPaths pathSet
 	pinCount   int // the changes of pins that run without holder
+}
+
+// A pathSet maps the path of each file to true, and its ancestors to false.
+type pathSet map[history.PathKey]bool
+
+func (set pathSet) addFile(path history.PathKey) {
+	set[path] = true
+	for ancestor := range history.IterateAncestors(path.Path) {
+		key := history.PathKey{Station: path.Station, Path: ancestor}
+		if _, exists := set[key]; exists {
+			break
+		}
+		set[key] = false
+	}
+}
+
+// isRelated reports whether a file of the set has path, an ancestor or a descendant.
+func (set pathSet) isRelated(path history.PathKey) bool {
+	_, isRelated := set[path]
+	for ancestor := range history.IterateAncestors(path.Path) {
+		isRelated = isRelated || set[history.PathKey{Station: path.Station, Path: ancestor}]
+	}
+	return isRelated
+}
+
+// claimPath adds path to those of the running batch, unless it is related to one. The history must have no related path, whose pin may be changing.
+func (l *treeLock) claimPath(path history.PathKey) (isClaimed bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isClaimed = !l.batchPaths.isRelated(path); isClaimed {
+		l.batchPaths.addFile(path)
+	}
+	return isClaimed
 }
 
 func (l *treeLock) Lock() {
@@ -30,7 +63,7 @@ func (l *treeLock) Unlock() {
 }
 
 // setState first waits for the running changes of pins, unless it releases the lock.
-func (l *treeLock) setState(isHeld bool, batchPaths map[history.PathKey]bool) {
+func (l *treeLock) setState(isHeld bool, batchPaths pathSet) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.changed.L = &l.mutex
@@ -48,11 +81,7 @@ func (l *treeLock) lockPath(path history.PathKey) (isBesideBatch bool, unlock fu
 	for l.isHeld && l.batchPaths == nil {
 		l.changed.Wait()
 	}
-	_, isConcerned := l.batchPaths[path]
-	for ancestor := range history.IterateAncestors(path.Path) {
-		isConcerned = isConcerned || l.batchPaths[history.PathKey{Station: path.Station, Path: ancestor}]
-	}
-	if isConcerned || path == (history.PathKey{}) {
+	if l.batchPaths.isRelated(path) || path == (history.PathKey{}) {
 		l.mutex.Unlock()
 		l.Lock()
 		return false, l.Unlock
@@ -71,17 +100,10 @@ func (l *treeLock) lockPath(path history.PathKey) (isBesideBatch bool, unlock fu
 // AdmitPinsBeside promises that the caller changes only the paths of queue, their ancestors and their descendants, until the
 // next call or [Registry.UnlockTree].
 func (r *Registry) AdmitPinsBeside(queue []*Delivery) {
-	paths := make(map[history.PathKey]bool, len(queue))
+	paths := make(pathSet, len(queue))
 	for _, deliveries := range [][]*Delivery{queue, r.renamed} {
 		for _, d := range deliveries {
-			paths[d.Entry.PathKey()] = true
-			for ancestor := range history.IterateAncestors(d.Entry.Path) {
-				key := history.PathKey{Station: d.Entry.ID.Station, Path: ancestor}
-				if _, exists := paths[key]; exists {
-					break
-				}
-				paths[key] = false
-			}
+			paths.addFile(d.Entry.PathKey())
 		}
 	}
 	r.treeMutex.setState(true, paths)
