@@ -42,6 +42,10 @@ def vary_source(kind: str, source: bytes, rng: random.Random) -> bytes | bytearr
     return copy
 
 
+def draw_lognormal(rng: random.Random, mean: int, sigma: float) -> int:
+    return max(1, round(mean * rng.lognormvariate(-(sigma**2) / 2, sigma)))
+
+
 def write_mix(
     data_directory: Path,
     output_directory: Path,
@@ -50,6 +54,7 @@ def write_mix(
     kinds: Collection[str] = KIND_SHARES,
     fixed_size_bytes: int = 0,
     seed: int = 1,
+    size_sigma: float = 0,
 ) -> int:
     """Returns the number of files. large_file_mb adds one JPEG archive and one miniSEED file of that size."""
     rng, file_count = random.Random(seed), 0
@@ -63,6 +68,8 @@ def write_mix(
         preset_sizes = [large_file_mb * MB] if large_file_mb and kind in ("jpeg", "mseed") else []
         while remaining_bytes > 0:
             size_bytes = fixed_size_bytes or min(total_mb * MB // 16, max(MB, int(rng.lognormvariate(0, 1.7) * 10 * MB)))
+            if size_sigma:
+                size_bytes = draw_lognormal(rng, size_bytes, size_sigma)
             size_bytes = min(remaining_bytes, preset_sizes.pop() if preset_sizes else size_bytes)
             path = Path(output_directory) / f"sensor-{file_count % 7}" / f"{rng.randrange(16**6):06x}-{file_count}.{kind}"
             path.parent.mkdir(parents=True, exist_ok=True)
@@ -79,6 +86,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.set_defaults(total_mb=1000)
     parser.add_argument("--kinds", default=",".join(KIND_SHARES))
     parser.add_argument("--fixed-size-bytes", type=int, default=0, help="size of every generated file")
+    parser.add_argument("--size-sigma", type=float, default=0, help="makes --fixed-size-bytes the mean of log-normal sizes")
 
 
 def run_benchmark(args: argparse.Namespace) -> None:
@@ -93,5 +101,6 @@ def run_benchmark(args: argparse.Namespace) -> None:
             args.kinds.split(","),
             args.fixed_size_bytes,
             args.seed,
+            args.size_sigma,
         )
     )

@@ -4,7 +4,9 @@
 """
 
 import argparse
+import hashlib
 import os
+import random
 import shutil
 import signal
 import statistics
@@ -14,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import Fleet, Node, PhaseMeter, limit_link_rate, limit_port_rates, remove_node, run_command, run_contact, wait_until
+from mix import draw_lognormal
 
 DIAL_DURATION_S = 2
 # A contact that times out is not dialed again, so its files never arrive.
@@ -25,11 +28,14 @@ def send_signal(nodes: list[Node], signal_number: int) -> None:
         os.kill(node.get_process_id(), signal_number)
 
 
-def load_relay(relay: Node, station: Node, file_count: int, file_bytes: int, cores: list[int]) -> None:
+def load_relay(relay: Node, station: Node, file_sizes: list[int], cores: list[int]) -> None:
     input_directory = station.directory.with_suffix(".input")
     input_directory.mkdir()
-    generation = f"head -c {file_count * file_bytes} /dev/urandom | split -d -a 7 -b {file_bytes} && ls | xargs sha256sum"
-    station.directory.with_suffix(".sha256").write_text(run_command("bash", "-o", "pipefail", "-c", generation, cwd=input_directory))
+    with station.directory.with_suffix(".sha256").open("w") as digests:
+        for index, size_bytes in enumerate(file_sizes):
+            content = os.urandom(size_bytes)
+            (input_directory / f"x{index:07d}").write_bytes(content)
+            print(f"{hashlib.sha256(content).hexdigest()}  x{index:07d}", file=digests)
     station.start(cores).run_cli("send", input_directory)
     run_contact(relay.start(cores), station)
     remove_node(station)
@@ -42,6 +48,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--file-bytes", type=int, default=3_700_000)
     parser.add_argument("--base-directory", type=Path, help="keep the base below this directory instead of TMPDIR, and leave it there")
     parser.add_argument("--uneven", action="store_true", help="every tenth relay has five times the files")
+    parser.add_argument("--sigma", type=float, default=0, help="makes --file-count and --file-bytes the means of log-normal values")
     parser.add_argument("--link-mbit", type=int, default=0, help="rate of each relay's own link, in place of --rate-mbit")
     parser.add_argument("--stalled-count", type=int, default=0, help="relays that freeze as soon as they send; they are not measured")
 
@@ -62,8 +69,10 @@ def measure_unloading(args: argparse.Namespace, fleet: Fleet, pool: ThreadPoolEx
     base, relay_cores = fleet.add_node("base", "base").start(cores[: args.cores]), cores[args.cores :] or cores
     relays = [fleet.add_node(f"relay{index}", "relay") for index in range(args.relay_count)]
     stations = [fleet.add_node(f"station{index}", "station") for index in range(args.relay_count)]
-    file_counts = [args.file_count * (5 if args.uneven and index % 10 == 0 else 1) for index in range(args.relay_count)]
-    list(pool.map(lambda relay, station, count: load_relay(relay, station, count, args.file_bytes, relay_cores), relays, stations, file_counts))
+    rng = random.Random(args.seed)
+    file_counts = [draw_lognormal(rng, args.file_count, args.sigma) * (5 if args.uneven and index % 10 == 0 else 1) for index in range(args.relay_count)]
+    file_sizes = [[draw_lognormal(rng, args.file_bytes, args.sigma) for _ in range(count)] for count in file_counts]
+    list(pool.map(lambda relay, station, sizes: load_relay(relay, station, sizes, relay_cores), relays, stations, file_sizes))
     if args.link_mbit:
         limit_port_rates([relay.port for relay in relays], args.link_mbit)
     else:
@@ -102,7 +111,8 @@ def measure_unloading(args: argparse.Namespace, fleet: Fleet, pool: ThreadPoolEx
         send_signal(relays, signal.SIGCONT)
     waits_s = [end_time - start_time for end_time in pool.map(verify_delivered, [station for station, _ in measured])]
     deciles = statistics.quantiles(waits_s, n=10)
-    meter.print_report(sum(count for _, count in measured) * args.file_bytes)
+    meter.print_report(sum(map(sum, file_sizes[args.stalled_count :])))
+    print(f"    {sum(count for _, count in measured)} files, at most {max(file_counts)} on one relay")
     print(f"    1%, 10%, half and 99% of the bytes had arrived after {', '.join(f'{meter.find_link_time_s(share):.1f}' for share in (0.01, 0.1, 0.5, 0.99))} s")
     print(f"    10%, half, 90% and all relays were delivered after {deciles[0]:.1f}, {deciles[4]:.1f}, {deciles[8]:.1f} and {max(waits_s):.1f} s")
     print(f"{deciles[4] / max(waits_s):.2f}")
