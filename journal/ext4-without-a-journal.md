@@ -28,6 +28,6 @@ so every SIGKILL would have counted as a power cut.
 ## What remains
 
 - `lost+found` belongs to root with mode 0700, so a base under its own user restores nothing until an operator grants access. It logs that after each new mount. The files wait there meanwhile.
-- Nothing is restored before `e2fsck` has run.
+- Nothing is restored before `e2fsck` has run. It deletes an empty file that has no name, which only `verify` then shows. The case had one at first, and failed whenever that was in the erased block.
 - A member of a base group gets neither repair, because its recovery does not run on the plain file system. The other members have the files.
 - Two files with the same content and time are both restored if one was lost and the other taken.

@@ -9,7 +9,7 @@ from node_harness import *
 disk = mount_image("disk", 128 << 20, "mkfs.ext4", "-q", "-b", "4096", "-O", "^has_journal")
 base = Node("base", "base", directory="disk/base").start_daemon()
 station = Node("station", "station").start_daemon(base)
-sources = {f"file-{index}": os.urandom(index) for index in range(1000)}
+sources = {f"file-{index}": os.urandom(1 + index) for index in range(1000)}  # e2fsck deletes an empty file without a name.
 os.mkdir("day")
 for name, content in sources.items():
     Path("day", name).write_bytes(content)
