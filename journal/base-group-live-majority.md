@@ -24,7 +24,7 @@ in which a member already was whose content the others had released. A member wh
 
 ## Evidence
 
-- The scripted test has three cases: an idle leader, one with an uncommitted command, and one that dies during the copy while the third member returns. Each serves 1 to 2 s after the 30 s that a start waits for a dead member.
+- The scripted test has three cases: an idle leader, one with an uncommitted command, and one that dies during the copy while the third member returns. Each serves within 3 s of the 30 s that a start waits for a dead member.
 - The random histories never kept a member off for over 40 s, so they ended most deadlocks by themselves. A new fault, the **rotating outage**, stops one minority, then another and the rest, and requires the first minority and the rest to serve.
 - The model of the host in the core's simulation supplied its state at any time, which is why 20,000 of its histories had passed. It now follows the real rule, and passed 1,500.
 

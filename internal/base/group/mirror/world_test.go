@@ -179,9 +179,7 @@ func (m *machine) getProgress() (progress mirror.Progress) {
 
 func (m *machine) followLog(r *run) {
 	for ; r.lifetime.Err() == nil; time.Sleep(time.Millisecond) {
-		if !m.isIsolated.Load() {
-			m.feedLog(r)
-		}
+		m.feedLog(r)
 	}
 }
 
@@ -192,6 +190,9 @@ func (m *machine) feedLog(r *run) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.isIsolated.Load() {
+		return
+	}
 	if r.Release(completeIndex, m.droppedIndex); r.GetProgress().DurableIndex < m.droppedIndex {
 		r.RequestState(m.droppedIndex)
 	} else {
