@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"courier/internal/format/compression/jpeg"
@@ -123,7 +124,24 @@ type encoder struct {
 	recodedCount int64 // the chunks up to the last recoded one
 }
 
+// samplers has zero values of [chunkCoder], which take about 100 KiB.
+var samplers = sync.Pool{New: func() any { return new(chunkCoder) }}
+
+// isIncompressible reports a long chunk on which a coder would try no method.
+func isIncompressible(c *chunk) bool {
+	if len(c.scans) > 0 || len(c.content) <= maxShortTextBytes {
+		return false
+	}
+	sampler := samplers.Get().(*chunkCoder)
+	defer samplers.Put(sampler)
+	return !sampler.mayShrink(c.content)
+}
+
+// compressContent takes no coder for an incompressible chunk, so that the memory budget has more for the files that are being written.
 func (codec *Codec) compressContent(c *chunk) error {
+	if !codec.isBackground && isIncompressible(c) {
+		return nil
+	}
 	return codec.useCoder(func(coder *chunkCoder) error {
 		var body []byte
 		if body, c.roundTripErr = coder.compressChunk(c.content, c.scans...); body != nil {
