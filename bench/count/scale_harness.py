@@ -2,6 +2,10 @@
 
 TMPDIR selects the file system, and COURIER_PORTS a range of ports such as 21000-21999. LOG_DIRECTORY
 receives the start of the first daemons' logs.
+
+LAYOUT selects the files. `uniform` has one size, and 10,000 files in each directory. `flat` has all in one directory.
+`uneven` has lognormal sizes with the same mean. Half of its files are in one directory, a sixth in the next, and so on down
+to directories of one file. Every 50th directory is urgent and every other third is bulk.
 """
 
 import atexit
@@ -26,7 +30,9 @@ NODES: list["Node"] = []
 USED_PORTS: set[int] = set()
 TLS_CONTEXT = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 TLS_CONTEXT.check_hostname, TLS_CONTEXT.verify_mode = False, ssl.CERT_NONE  # The daemon's certificate is self-signed.
-FILES_PER_DIRECTORY = 10_000
+LAYOUT = os.environ.get("LAYOUT", "uniform")
+SIZE_SIGMA = 1.5  # The median is a third of the mean, and one file in a thousand has over 33 times the mean.
+PRIORITIES = ("urgent", "normal", "bulk")
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 
 
@@ -81,20 +87,36 @@ def allocate_port() -> int:
     raise RuntimeError(f"no free port in {first}-{last}")
 
 
-def write_files(directory: Path, file_count: int, size_bytes: int, is_sparse: bool = False, generate_content: Callable[[int], bytes] = os.urandom) -> None:
-    """Writes random files, or files of zeros that occupy no block, with a modification time one hour ago."""
-    modified_at = time.time() - 3600
+def choose_directory_index(index: int, file_count: int) -> int:
+    return {"uniform": index // 10_000, "flat": 0, "uneven": file_count // (file_count - index) - 1}[LAYOUT]
+
+
+def get_path(index: int, file_count: int) -> str:
+    """Returns the relative path of a file of write_files. In the uneven layout, it starts with the priority."""
+    directory_index = choose_directory_index(index, file_count)
+    if LAYOUT != "uneven":
+        return f"day-{directory_index:04d}/{index % 10_000 if LAYOUT == 'uniform' else index:05d}.bin"
+    priority = "urgent" if directory_index % 50 == 9 else "bulk" if directory_index % 3 == 1 else "normal"
+    return f"{priority}/day-{directory_index:04d}/{index:08d}.bin"
+
+
+def write_files(directory: Path, file_count: int, size_bytes: int, is_sparse: bool = False, generate_content: Callable[[int], bytes] = os.urandom) -> int:
+    """Writes random files, or files of zeros that occupy no block, with a modification time one hour ago. Returns their bytes."""
+    modified_at, sizes, total_bytes, parent = time.time() - 3600, random.Random(1), 0, ""
     for index in range(file_count):
-        if index % FILES_PER_DIRECTORY == 0:
-            parent = directory / f"day-{index // FILES_PER_DIRECTORY:04d}"
-            parent.mkdir(parents=True)
-        descriptor = os.open(f"{parent}/{index % FILES_PER_DIRECTORY:05d}.bin", os.O_WRONLY | os.O_CREAT, 0o644)
+        path = f"{directory}/{get_path(index, file_count)}"
+        if parent != (parent := path.rpartition("/")[0]):
+            os.makedirs(parent)
+        file_bytes = round(size_bytes * sizes.lognormvariate(-SIZE_SIGMA**2 / 2, SIZE_SIGMA)) if LAYOUT == "uneven" else size_bytes
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o644)
         if is_sparse:
-            os.ftruncate(descriptor, size_bytes)
+            os.ftruncate(descriptor, file_bytes)
         else:
-            os.write(descriptor, generate_content(size_bytes))
+            os.write(descriptor, generate_content(file_bytes))
         os.utime(descriptor, (modified_at, modified_at))
         os.close(descriptor)
+        total_bytes += file_bytes
+    return total_bytes
 
 
 def measure_disk_mib(directory: Path) -> int:
@@ -171,6 +193,14 @@ class Node:
         time.sleep(duration_seconds)
         return 100 * (self.read_cpu_seconds() - cpu_seconds) / duration_seconds
 
+    def send_tree(self, source: Path) -> None:
+        """Sends the result of write_files, with one command for each priority."""
+        if LAYOUT != "uneven":
+            self.run_command("send", source)
+            return
+        for priority in PRIORITIES:
+            self.run_command("send", "--priority", priority, "--root", source.parent, source / priority)
+
     def send_files(self, file_count: int, size_bytes: int, batch_count: int = 100_000) -> float:
         """Sends one directory under a new name until file_count paths are accepted. Returns the seconds in `send`."""
         batch_count = min(batch_count, file_count)
@@ -179,7 +209,7 @@ class Node:
         elapsed_seconds = 0.0
         for index in range(file_count // batch_count):
             source = source.rename(source.with_name(f"batch-{index:03d}"))
-            elapsed_seconds += measure_seconds(lambda: self.run_command("send", source))
+            elapsed_seconds += measure_seconds(lambda: self.send_tree(source))
         shutil.rmtree(source.parent)
         return elapsed_seconds
 
