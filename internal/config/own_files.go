@@ -105,6 +105,11 @@ func (s *storeDirectory) ownsSubdirectory(fileSystem vfs.FS, subdirectory fs.Fil
 	}), err
 }
 
+// IsNodeEntry reports whether an entry with name can affect [IsNodeDirectory].
+func IsNodeEntry(name string) bool {
+	return name == "identity.pem" || name == FileName || name == "store"
+}
+
 // IsNodeDirectory reports whether entries are those of a node directory or of a copy of one, which has a private key.
 func IsNodeDirectory(entries []fs.DirEntry) bool {
 	hasEntry := func(name string) bool {

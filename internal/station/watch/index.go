@@ -13,10 +13,13 @@ import (
 	"courier/internal/storage/database"
 )
 
-// The index keeps the verifications of a large tree on disk, in one row for each directory. It is a cache like the state
+// The index keeps the verifications of a large tree on disk, in one row for each directory or part of one. It is a cache like the state
 // file: after any error, the files are compared again. docs/formats/station.md describes it.
 
-var indexMigrations = []string{`CREATE TABLE directories (key INTEGER PRIMARY KEY, volume INTEGER NOT NULL, entries BLOB NOT NULL)`}
+var indexMigrations = []string{
+	`CREATE TABLE directories (key INTEGER PRIMARY KEY, volume INTEGER NOT NULL, entries BLOB NOT NULL)`,
+	`CREATE TABLE parts (key INTEGER PRIMARY KEY, directory INTEGER NOT NULL, first_name BLOB NOT NULL)`,
+}
 
 // An indexEntry is a verification, and the version that has the file's content.
 type indexEntry struct {
@@ -35,7 +38,7 @@ func readIndexEntry(d *wire.Decoder) indexEntry {
 	return indexEntry{fingerprint(d.ReadUint64()), d.ReadUint64(), manifest.ReadFileID(d)}
 }
 
-// A directoryKey is a hash of a relative path.
+// A directoryKey is a hash of a relative path, and for a later [directoryPart] also of its first name.
 type directoryKey uint64
 
 func computeDirectoryKey(relativePath string) directoryKey {
@@ -52,19 +55,23 @@ type indexedDirectory struct {
 type index struct {
 	db          *database.DB // nil until the first row
 	directories map[directoryKey]indexedDirectory
+	parts       map[directoryKey]directoryPart // of the rows that are not the first of their directory
 }
 
 func (w *Watcher) getIndexPath() string { return strings.TrimSuffix(w.getStatePath(), ".log") + ".db" }
 
 // loadIndex reads the keys of an existing index.
 func (w *Watcher) loadIndex() {
-	w.index.directories = map[directoryKey]indexedDirectory{}
+	w.index.directories, w.index.parts = map[directoryKey]indexedDirectory{}, map[directoryKey]directoryPart{}
 	if _, err := w.options.FS.Stat(w.getIndexPath()); errors.Is(err, fs.ErrNotExist) {
 		return
 	}
 	w.useIndex(func(tx *database.Tx) {
 		for row := range tx.Query("SELECT key, volume FROM directories") {
 			w.index.directories[directoryKey(row.GetInt(0))] = indexedDirectory{volumeID: uint64(row.GetInt(1))}
+		}
+		for row := range tx.Query("SELECT key, directory, first_name FROM parts") {
+			w.index.parts[directoryKey(row.GetInt(0))] = directoryPart{directoryKey(row.GetInt(1)), string(row.GetBytes(2))}
 		}
 	})
 }
@@ -84,6 +91,7 @@ func (w *Watcher) useIndex(body func(*database.Tx)) (isDone bool) {
 	if errors.Is(err, database.ErrDamaged) {
 		w.closeIndex()
 		clear(w.index.directories)
+		clear(w.index.parts)
 		w.options.Logger.Warn("the index of a watched directory is damaged; its files are compared again",
 			"error", errors.Join(err, database.Remove(w.options.FS, w.getIndexPath())))
 	}
@@ -113,15 +121,25 @@ func (w *Watcher) readEntries(key directoryKey) (entries []indexEntry) {
 }
 
 // writeEntries replaces the row of a directory, and reports whether it has.
-func (w *Watcher) writeEntries(key directoryKey, volumeID uint64, entries []indexEntry) (isDone bool) {
+func (w *Watcher) writeEntries(key directoryKey, part directoryPart, volumeID uint64, entries []indexEntry) (isDone bool) {
 	if len(entries) == 0 {
 		delete(w.index.directories, key)
-		return w.useIndex(func(tx *database.Tx) { tx.Exec("DELETE FROM directories WHERE key = ?", key) })
+		delete(w.index.parts, key)
+		return w.useIndex(func(tx *database.Tx) {
+			tx.Exec("DELETE FROM directories WHERE key = ?", key)
+			tx.Exec("DELETE FROM parts WHERE key = ?", key)
+		})
 	}
 	slices.SortFunc(entries, compareEntries)
 	isDone = w.useIndex(func(tx *database.Tx) {
 		tx.Exec("INSERT OR REPLACE INTO directories VALUES (?, ?, ?)", key, volumeID, wire.AppendList(nil, entries, appendIndexEntry))
+		if part.firstName != "" {
+			tx.Exec("INSERT OR IGNORE INTO parts VALUES (?, ?, ?)", key, part.directory, []byte(part.firstName))
+		}
 	})
+	if isDone && part.firstName != "" {
+		w.index.parts[key] = part
+	}
 	if isDone {
 		w.index.directories[key] = indexedDirectory{volumeID, w.scanNumber}
 	}
@@ -133,7 +151,7 @@ func (s *scan) forgetUnseenDirectories() {
 	for key, known := range s.index.directories {
 		unseenScans, isUnmounted := s.scanNumber-known.lastScan, known.volumeID != 0 && !s.seenVolumes[known.volumeID]
 		if unseenScans > 0 && !s.isIncomplete && !isUnmounted || unseenScans > maxUnseenScans {
-			s.writeEntries(key, 0, nil)
+			s.writeEntries(key, directoryPart{}, 0, nil)
 		}
 	}
 }

@@ -55,11 +55,11 @@ func (t *task) acceptVersion(ctx context.Context, request stationstore.Request) 
 }
 
 // collectMembers adds the version of each file below directory, by its delivered path. It waits for their tasks until deadline.
-func (t *task) collectMembers(ctx context.Context, directory string, members map[string]manifest.FileID, deadline time.Time) error {
-	entries, err := t.source.ReadDir(t.getSourcePath(directory))
-	for _, entry := range entries {
+func (t *task) collectMembers(ctx context.Context, directory string, members map[string]manifest.FileID, deadline time.Time) (err error) {
+	reader := t.newDirectoryReader(directory)
+	for entry := range reader.iterateEntries() {
 		relativePath := path.Join(directory, entry.Name())
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if err = cmp.Or(err, reader.err, ctx.Err()); err != nil {
 			break
 		} else if t.getIgnoreReason(relativePath) != "" || relativePath == t.file.relativePath || isAsideName(entry.Name()) {
 			continue
@@ -74,7 +74,7 @@ func (t *task) collectMembers(ctx context.Context, directory string, members map
 			err = fmt.Errorf("%w for %q, which has failed", errIncompleteSet, t.getDeliveredPath(relativePath))
 		}
 	}
-	return err
+	return cmp.Or(err, reader.err)
 }
 
 // waitForTask returns the state of a path once its acceptance is neither queued nor running. Most accepted files have none.

@@ -25,7 +25,7 @@ import (
 //     and waits for the workers instead of queueing more.
 //   - Beyond maxWaitingCount refused files of a priority, a further one is deferred too, although it has settled.
 //
-// failures.go limits the files that are skipped or have failed.
+// failures.go limits the files that are skipped or have failed, and parts.go and directory_reader.go the entries of one directory.
 
 // limits are constant outside tests.
 type limits struct {
@@ -36,14 +36,21 @@ type limits struct {
 	minBurstCount int
 	// minWorkTime is the least time for which one scan does that. It is also twice the time that it has spent on scanning.
 	minWorkTime time.Duration
+	// windowBytes limits the names that a [directoryReader] holds.
+	maxPartLength, windowBytes int
 }
 
-var defaultLimits = limits{maxVerifiedCount: 1 << 16, maxWaitingCount: 1 << 15, maxDueCount: 1 << 13, minBurstCount: 32, minWorkTime: 10 * time.Second}
+var defaultLimits = limits{
+	maxVerifiedCount: 1 << 16, maxWaitingCount: 1 << 15, maxDueCount: 1 << 13, minBurstCount: 32, minWorkTime: 10 * time.Second,
+	maxPartLength: 1 << 15, windowBytes: maxWindowBytes,
+}
 
 const (
 	queuePollInterval = 2 * time.Millisecond
 	// minComparisonScanCount keeps the comparisons of small files to about a tenth of a scan's time.
 	minComparisonScanCount = 16
+	// The listings that wait for tasks hold the index entries of at most maxOpenPartCount full parts.
+	maxOpenPartCount = 8
 )
 
 // A watermark dates the changes in a directory with deferred files. Any later change gets a later time from the file
@@ -81,6 +88,8 @@ type overflowState struct {
 	limits
 	watermarks map[directoryKey]watermark
 	deferred   deferredTotal
+	// parts has those of the last scan, except for the first of each directory.
+	parts []directoryPart
 	// unoffered has the settled files that the last scan of each directory has deferred because others were refused.
 	unoffered map[directoryKey]*unofferedFiles
 	// deferredPredateState is [trackedFile.predatesState] for the deferred files.
@@ -108,16 +117,20 @@ type overflowScan struct {
 	nextUnoffered map[directoryKey]*unofferedFiles
 	// members and settled are the results of [Station.ListQuietIDs].
 	members, settled   custody.IDSet
-	open               []*listing // the listings that may have candidates
+	open               []*listing                // the listings that may have candidates
+	openEntryCount     int                       // the sum of their entries
+	partNames          map[directoryKey][]string // the result of collectPartNames
+	nextParts          []directoryPart
 	nextWatermarks     map[directoryKey]watermark
 	total              deferredTotal
 	workTime           time.Duration
 	indexedMemoryBytes int64
 }
 
-// A listing is one directory during a scan.
+// A listing is one part of a directory during a scan.
 type listing struct {
 	key          directoryKey
+	part         directoryPart
 	relativePath string
 	volumeID     uint64
 	entries      []indexEntry // from the index
@@ -130,6 +143,9 @@ type listing struct {
 	isComplete, isEnded bool
 	watermark           watermark
 	newestDeferred      time.Time
+	// previousUnoffered has the counts of the previous scan. After a split, the second half shares them and ends their listing.
+	previousUnoffered *unofferedFiles
+	isSplit           bool
 }
 
 type candidate struct {
@@ -154,7 +170,7 @@ func (s *scan) startOverflow() {
 	s.countRefusals()
 	s.mutex.Unlock()
 	s.nextUnoffered = map[directoryKey]*unofferedFiles{}
-	s.nextWatermarks = map[directoryKey]watermark{}
+	s.nextWatermarks, s.partNames = map[directoryKey]watermark{}, s.collectPartNames()
 	s.overflow.comparisonScanCount = max(s.overflow.comparisonScanCount, minComparisonScanCount)
 	s.overflow.retryScanCount = max(uint64(1)<<bits.Len(uint(s.overflow.deferred.failedCount/s.overflow.maxDueCount)), minComparisonScanCount)
 	if len(s.index.directories) > 0 {
@@ -162,20 +178,29 @@ func (s *scan) startOverflow() {
 	}
 }
 
-func (s *scan) openListing(d directory) *listing {
+// openListing starts the part of d from firstName on. firstHalf, unless it is nil, has had those names until now.
+func (s *scan) openListing(d directory, firstName string, firstHalf *listing) *listing {
 	l := &listing{key: computeDirectoryKey(d.relativePath), relativePath: d.relativePath, volumeID: d.volumeID}
-	l.entries, l.watermark = s.readEntries(l.key), s.overflow.watermarks[l.key]
+	if l.part = (directoryPart{l.key, firstName}); firstName != "" {
+		l.key, s.nextParts = computeDirectoryKey(d.relativePath+"\x00"+firstName), append(s.nextParts, l.part)
+	}
+	if firstHalf == nil {
+		l.entries, l.watermark, l.previousUnoffered = s.readEntries(l.key), s.overflow.watermarks[l.key], s.overflow.unoffered[l.key]
+	} else {
+		l.entries, l.watermark, l.previousUnoffered = firstHalf.entries, firstHalf.watermark, firstHalf.previousUnoffered
+		l.mustWrite, firstHalf.isSplit = len(l.entries) > 0, true
+	}
 	l.isSeen = make([]bool, len(l.entries))
 	if !l.watermark.newest.IsZero() && s.getTime()-l.watermark.seenAt >= s.options.GetSettleTime() {
 		l.watermark = watermark{settled: l.watermark.newest}
 	}
-	s.open = append(s.open, l)
+	s.open, s.openEntryCount = append(s.open, l), s.openEntryCount+len(l.entries)
 	return l
 }
 
 func (s *scan) endListing(l *listing) {
-	if u := s.overflow.unoffered[l.key]; u != nil {
-		u.isListed = l.isComplete
+	if l.previousUnoffered != nil && !l.isSplit {
+		l.previousUnoffered.isListed = l.isComplete
 	}
 	if l.isEnded = true; !l.newestDeferred.IsZero() {
 		if l.watermark.newest.IsZero() {
@@ -183,7 +208,8 @@ func (s *scan) endListing(l *listing) {
 		}
 		s.nextWatermarks[l.key] = l.watermark
 	}
-	if (len(l.candidates) == 0 || len(s.due) == 0) && s.saveListing(l, true) {
+	mayWait := len(l.entries) == 0 || s.openEntryCount <= maxOpenPartCount*s.overflow.maxPartLength // A later scan moves the rest.
+	if (len(l.candidates) == 0 || len(s.due) == 0 || !mayWait) && s.saveListing(l, mayWait) {
 		s.open = slices.DeleteFunc(s.open, func(other *listing) bool { return other == l })
 	}
 }
@@ -210,7 +236,7 @@ func (s *scan) scanRegularFile(relativePath string, info fs.FileInfo, parent dir
 	position, isIndexed := slices.BinarySearchFunc(l.entries, indexEntry{fingerprint: key}, compareEntries)
 	isRetry := isIndexed && l.entries[position].isFailure()
 	if isRetry {
-		s.overflow.unoffered[l.key].markSeen(stamp)
+		l.previousUnoffered.markSeen(stamp)
 		if !s.isRetryDue(key) || s.isBehindRefusals(relativePath) || !s.hasWorkTime() {
 			l.isSeen[position] = true
 			s.countFailure(l, stamp)
@@ -241,7 +267,7 @@ func (s *scan) scanRegularFile(relativePath string, info fs.FileInfo, parent dir
 	isOverflow := isIndexed
 	hasSettled := isRetry || !l.watermark.settled.IsZero() && !getLastChange(stamp).After(l.watermark.settled)
 	if isNew && !isRetry {
-		s.overflow.unoffered[l.key].markSeen(stamp)
+		l.previousUnoffered.markSeen(stamp)
 	}
 	isBlocked := isNew && s.isBehindRefusals(relativePath)
 	if isNew && (hasSettled || isBlocked || !s.hasRoomFor(relativePath)) { // A settled file that took free room would wait once more.
@@ -406,6 +432,7 @@ func (s *scan) saveListing(l *listing, mayWait bool) (isSaved bool) {
 		return false
 	}
 	s.writeListing(l)
+	s.openEntryCount -= len(l.entries)
 	return true
 }
 
@@ -447,7 +474,7 @@ func (s *scan) writeListing(l *listing) {
 	if obsoleteCount := len(l.entries) + len(l.added) - len(entries); len(l.added) == 0 && !l.mustWrite && obsoleteCount <= len(l.entries)/8 {
 		return
 	}
-	if !s.writeEntries(l.key, l.volumeID, entries) {
+	if !s.writeEntries(l.key, l.part, l.volumeID, entries) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		for _, entry := range l.added {
@@ -463,6 +490,7 @@ func (s *scan) finishOverflow(duration time.Duration) {
 	s.saveListings(false)
 	s.forgetUnseenDirectories()
 	s.reportUnoffered()
+	s.overflow.parts = s.nextParts
 	s.overflow.watermarks, s.overflow.walkTime, s.overflow.lastWorkTime = s.nextWatermarks, duration-s.workTime, s.workTime
 	// A power of two rarely changes, so that each file gets its turn.
 	s.overflow.comparisonScanCount = 1 << bits.Len(uint(float64(s.indexedMemoryBytes)/memoryBytesPerSecond/s.getScanInterval().Seconds()))

@@ -15,7 +15,7 @@ import (
 
 const largeTreeFileCount = 200
 
-var testLimits = limits{maxVerifiedCount: 20, maxWaitingCount: 10, maxDueCount: 8, minBurstCount: 3, minWorkTime: time.Minute}
+var testLimits = limits{maxVerifiedCount: 20, maxWaitingCount: 10, maxDueCount: 8, minBurstCount: 3, minWorkTime: time.Minute, maxPartLength: 16, windowBytes: 200}
 
 func getTreePath(index int) string { return fmt.Sprintf("day-%d/%03d", index/50, index) }
 

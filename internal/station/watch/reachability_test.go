@@ -80,16 +80,18 @@ func testHungFileSystem(t *testing.T) {
 }
 
 func TestRunReturnsWhileTheFileSystemHangs(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, "")
-	defer f.hangOperation(vfs.OpStat)()
-	f.source.timeout = 24 * time.Hour
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
-	defer cancel()
-	f.Run(ctx)
-	if f.source.timeoutCount.Load() == 0 {
-		t.Error("no operation was abandoned")
-	}
+	synctest.Test(t, func(t *testing.T) { // In real time, ctx can end before the first scan starts.
+		f := newFixture(t, "")
+		defer f.hangOperation(vfs.OpStat)()
+		f.source.timeout = 24 * time.Hour
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		defer cancel()
+		start := time.Now()
+		f.Run(ctx)
+		if timeoutCount, elapsed := f.source.timeoutCount.Load(), time.Since(start); timeoutCount == 0 || elapsed > time.Minute {
+			t.Errorf("Run abandoned %d operations and took %s, expected at least one within a minute", timeoutCount, elapsed)
+		}
+	})
 }
 
 func TestGrownFileIsUnacceptedAndIdleDirectoryIsReported(t *testing.T) {

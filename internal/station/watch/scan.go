@@ -119,7 +119,7 @@ type directory struct {
 	isMountPoint, isFAT, isMemoryBacked bool
 	// volumeID is a hash of the relative path of the nearest mount point below the root, or 0.
 	volumeID uint64
-	// sidecarOwners is the result of listSidecarOwners.
+	// sidecarOwners is that of [directoryFacts].
 	sidecarOwners map[string]bool
 	listing       *listing
 	batch         *pathBatch
@@ -141,27 +141,29 @@ func (s *scan) scanDirectory(d directory) error {
 		s.seenVolumes[d.volumeID] = true
 	}
 	previousChangeCount := s.changeCount
-	entries, err := s.source.ReadDir(s.getSourcePath(d.relativePath))
-	if config.IsNodeDirectory(entries) {
-		if d.relativePath == "" {
-			return fmt.Errorf("%s is a node directory or a copy of one, and has a private key", s.options.Directory)
+	reader, isEmpty := s.newDirectoryReader(d.relativePath), true
+	parts := s.newPartScanner(d, reader)
+	for entry := range reader.iterateEntries() {
+		if isEmpty = false; config.IsNodeDirectory(reader.nodeEntries) {
+			s.endListing(parts.listing)
+			return s.skipNodeDirectory(d.relativePath)
 		}
-		s.markSkipped(d.relativePath, fleet.FileIgnored, "a node directory or a copy of one")
-		return nil
-	}
-	d.sidecarOwners = listSidecarOwners(entries)
-	d.listing = s.openListing(d)
-	defer s.endListing(d.listing)
-	for batch := range slices.Chunk(entries, statBatchLength) {
-		if err := cmp.Or(s.scanBatch(d, batch), s.ctx.Err()); err != nil {
+		if err := parts.addEntry(entry); err != nil {
 			return err
 		}
 	}
-	if err != nil {
+	if err := cmp.Or(parts.scanPart(len(parts.entries)), reader.err); err != nil {
 		return err
 	}
-	d.listing.isComplete = true
-	return s.checkMounted(d, len(entries) == 0, s.changeCount > previousChangeCount)
+	return s.checkMounted(d, isEmpty, s.changeCount > previousChangeCount)
+}
+
+func (s *scan) skipNodeDirectory(relativePath string) error {
+	if relativePath == "" {
+		return fmt.Errorf("%s is a node directory or a copy of one, and has a private key", s.options.Directory)
+	}
+	s.markSkipped(relativePath, fleet.FileIgnored, "a node directory or a copy of one")
+	return nil
 }
 
 // scanBatch examines the regular files on one goroutine. Any other entry may be a mount point that hangs by itself.

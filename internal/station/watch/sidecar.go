@@ -24,19 +24,6 @@ type databaseState struct {
 	hasCheckpoint bool
 }
 
-// listSidecarOwners returns the names in a directory to which another entry may belong. It is nil for most directories.
-func listSidecarOwners(entries []fs.DirEntry) (owners map[string]bool) {
-	for _, entry := range entries {
-		if name, hasSuffix := snapshot.CutSidecarSuffix(entry.Name()); hasSuffix {
-			if owners == nil {
-				owners = map[string]bool{}
-			}
-			owners[name] = true
-		}
-	}
-	return owners
-}
-
 // isSidecar also reports a log or a journal that has outlasted an accepted database, which it would damage at the base.
 func (w *Watcher) isSidecar(relativePath string) bool {
 	databasePath, hasSuffix := snapshot.CutSidecarSuffix(relativePath)

@@ -183,8 +183,13 @@ func (t *TimeoutFS) Lstat(path string) (fs.FileInfo, error) {
 }
 
 func (t *TimeoutFS) ReadDir(path string) ([]fs.DirEntry, error) {
-	return callWithProgress(t, path, func(reportProgress func()) ([]fs.DirEntry, error) {
-		return vfs.ReadDirWithProgress(t.FS, path, reportProgress)
+	return callWithProgress(t, path, func(reportProgress func()) (entries []fs.DirEntry, err error) {
+		err = vfs.VisitDir(t.FS, path, func(batch []fs.DirEntry) {
+			entries = append(entries, batch...)
+			reportProgress()
+		})
+		slices.SortFunc(entries, compareNames)
+		return entries, err
 	})
 }
 

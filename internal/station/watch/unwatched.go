@@ -47,7 +47,7 @@ func RecoverUnwatched(ctx context.Context, watchers []*Watcher, removals *Remova
 	unwatched := slices.DeleteFunc(slices.Clone(saved), func(directory string) bool { return slices.Contains(current, directory) })
 	saveDirectories(slices.Concat(current, unwatched))
 	for _, directory := range unwatched {
-		w := &Watcher{source: source, options: Options{Watch: config.Watch{Directory: directory}, Removals: removals, Logger: logger}}
+		w := &Watcher{source: source, overflow: overflowState{limits: defaultLimits}, options: Options{Watch: config.Watch{Directory: directory}, Removals: removals, Logger: logger}}
 		if err := w.recoverTree(ctx, ""); err != nil {
 			logger.Info("cannot finish the search for interrupted removals", "directory", directory, "error", err)
 			current = append(current, directory)
@@ -57,9 +57,9 @@ func RecoverUnwatched(ctx context.Context, watchers []*Watcher, removals *Remova
 }
 
 // recoverTree calls recoverAside for each entry below relativeDirectory that a removal has created.
-func (w *Watcher) recoverTree(ctx context.Context, relativeDirectory string) error {
-	entries, err := w.source.ReadDir(w.getSourcePath(relativeDirectory))
-	for _, entry := range entries {
+func (w *Watcher) recoverTree(ctx context.Context, relativeDirectory string) (err error) {
+	reader := w.newDirectoryReader(relativeDirectory)
+	for entry := range reader.iterateEntries() {
 		switch relativePath := path.Join(relativeDirectory, entry.Name()); {
 		case ctx.Err() != nil:
 			return ctx.Err()
@@ -69,5 +69,5 @@ func (w *Watcher) recoverTree(ctx context.Context, relativeDirectory string) err
 			err = errors.Join(err, w.recoverTree(ctx, relativePath))
 		}
 	}
-	return err
+	return errors.Join(reader.err, err)
 }

@@ -5,33 +5,32 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"slices"
-	"strings"
 	"syscall"
 )
 
-// entriesPerProgress is at most what one getdents call of package os returns, even with the longest names.
-const entriesPerProgress = 28
+// entriesPerVisit is at most what one getdents call of package os returns, even with the longest names.
+const entriesPerVisit = 28
 
-// ReadDirWithProgress is [FS.ReadDir]. On [OS] it calls reportProgress whenever entries have arrived.
-func ReadDirWithProgress(fileSystem FS, path string, reportProgress func()) (entries []fs.DirEntry, err error) {
+// VisitDir passes the entries of [FS.ReadDir] to visit, in no particular order. On [OS] it does so as they arrive, and
+// retains none.
+func VisitDir(fileSystem FS, path string, visit func([]fs.DirEntry)) error {
 	if fileSystem != OS {
-		return fileSystem.ReadDir(path)
+		entries, err := fileSystem.ReadDir(path)
+		visit(entries)
+		return err
 	}
 	directory, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY, 0)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer directory.Close()
 	for err == nil {
-		var batch []fs.DirEntry
-		batch, err = directory.ReadDir(entriesPerProgress)
-		entries = append(entries, batch...)
-		reportProgress()
+		var entries []fs.DirEntry
+		entries, err = directory.ReadDir(entriesPerVisit)
+		visit(widenEntries(entries, path))
 	}
 	if errors.Is(err, io.EOF) {
-		err = nil
+		return nil
 	}
-	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
-	return widenEntries(entries, path), err
+	return err
 }
