@@ -1,9 +1,11 @@
 package base_test
 
 import (
+	"crypto/rand"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"courier/internal/api"
 	"courier/internal/base"
@@ -36,6 +38,25 @@ func TestVerifyReportsAMissingVersionUntilItIsPruned(t *testing.T) {
 		x.base.RemoveTree("/node/versions/station")
 		x.expectMissing(ids[1]) // The path has the content of the first version.
 		x.expectPrunable(api.PruneQuery{Delete: true}, 0)
+		x.expectMissing()
+	})
+}
+
+// A base that is killed on a full disk can have removed such a version without a record.
+func TestVerifyDoesNotMissAVersionThatItsSuccessorExtends(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		x.base.SetDeliveryHook(failUpload)
+		content := make([]byte, 100_010)
+		rand.Read(content)
+		for _, sizeBytes := range []int{100_000, 100_005, 100_010} {
+			x.sendText("log", string(content[:sizeBytes]))
+		}
+		x.slow.Visit(x.station, x.base)
+		x.sendText("log", string(content)+"end")
+		x.slow.Visit(x.station, x.base)
+		time.Sleep(time.Second)
+		x.expectMissing()
+		x.base.RemoveTree("/node/versions/station")
 		x.expectMissing()
 	})
 }

@@ -68,9 +68,12 @@ func (r *Registry) verifyEntry(ctx context.Context, entry *history.Entry, report
 	return nil
 }
 
-// HasLaterCopy reports whether the base has delivered the content of entry again, as for a resend. That delivery
-// stands for entry, which may have left no file in the versions directory.
+// HasLaterCopy reports whether the base has delivered the content of entry again, as for a resend or within a longer
+// version. That delivery stands for entry, which may have left no file in the versions directory.
 func (r *Registry) HasLaterCopy(entry *history.Entry) (bool, error) {
+	if r.redundant.Load().Contains(entry.ID) { // On a full disk its removal can lack a record.
+		return true, nil
+	}
 	copies, err := r.history.ListCopies(entry.ContentKey())
 	return slices.ContainsFunc(copies, func(other *history.Entry) bool {
 		isLater := other.Version > entry.Version || other.ResendOf == entry.ID || other.Outcome == history.Delivered && !other.IsSuperseded
