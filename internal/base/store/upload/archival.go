@@ -44,17 +44,13 @@ func (a *archivalProgress) openSets(n *Notifier, notified custody.IDSet, hadHook
 		}
 		err = exemptFile.RepairReplicas(a.exempt)
 	}
-	a.reportSets()
+	n.reportArchival(custody.Archival{HasHook: true, Archived: a.archived, Exempt: a.exempt})
 	a.shareUploaded()
 	return err
 }
 
 // shareUploaded must be called while the file that the hook has moved is still pinned.
 func (a *archivalProgress) shareUploaded() { a.notifier.deliveries.SetUploaded(a.archived) }
-
-func (a *archivalProgress) reportSets() {
-	a.notifier.reportArchival(custody.Archival{HasHook: true, Archived: a.archived, Exempt: a.exempt})
-}
 
 // ReportHook must be repeated, because a replaced base can receive a later statement of its predecessor.
 func (n *Notifier) ReportHook() { n.reportArchival(custody.Archival{HasHook: n.options.Notify != nil}) }

@@ -168,9 +168,8 @@ func (n *Notifier) saveProgress() (err error) {
 	}
 	notified, hadUnsavedRemoval := n.notified, n.hasUnsavedRemoval
 	archived, exempt := n.archival.archived, n.archival.exempt
-	n.reported, n.isSaved, n.hasUnsavedRemoval = notified, true, false
+	n.isSaved, n.hasUnsavedRemoval = true, false
 	removedIDs := n.removedIDs
-	n.archival.reportSets()
 	n.withoutLock(func() {
 		// These come first, because the hook does not run again for a notified file.
 		if err = errors.Join(saveIfChanged(&n.archival.savedArchived, archived), saveIfChanged(&n.archival.savedExempt, exempt)); err == nil {
@@ -178,7 +177,9 @@ func (n *Notifier) saveProgress() (err error) {
 			err = n.file.SaveIDs(notified)
 		}
 	})
-	if err != nil {
+	// Also after an error, because the stations then keep the results that a full disk refuses.
+	n.reportArchival(custody.Archival{HasHook: true, Archived: archived, Exempt: exempt})
+	if n.reported = notified; err != nil {
 		n.isSaved, n.hasUnsavedRemoval = false, n.hasUnsavedRemoval || hadUnsavedRemoval
 	} else {
 		n.removedIDs = n.removedIDs[len(removedIDs):]

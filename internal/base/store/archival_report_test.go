@@ -1,0 +1,26 @@
+package store
+
+import (
+	"testing"
+
+	"courier/internal/base/store/idfile"
+	"courier/internal/base/store/upload"
+	"courier/internal/custody"
+)
+
+// A crash would otherwise repeat the hook for a file that the base has listed as archived.
+func TestArchivalIsSavedBeforeItIsReported(t *testing.T) {
+	x, f, savedSets := newMemoryFixture(t), newSource(1, "a", 10), make(chan custody.IDSet, 100)
+	x.restartStore(setHook(func(upload.Notification) error { return nil }), func(options *Options) {
+		options.ReportArchival = func(statement custody.Archival) {
+			if statement.Archived.Contains(f.ID) {
+				saved, _, _ := idfile.Locate(x.fs, upload.ArchivedFileName, "/delivery-log").LoadIDs()
+				savedSets <- saved
+			}
+		}
+	})
+	x.sendFiles(f)
+	if saved := <-savedSets; !saved.Contains(f.ID) {
+		t.Errorf("the saved set is %v at the first report, expected %s in it", saved, f.ID)
+	}
+}
