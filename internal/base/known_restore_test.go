@@ -16,7 +16,6 @@ import (
 )
 
 func TestLastCopyOfAFileSurvivesANearlyFullNewOutputDisk(t *testing.T) {
-	knownbug.Expect(t, "duplicate-of-lost-file", "acked without a copy")
 	runRestoreTest(t, func(x restoreFleet) {
 		x.sendText("day/trace", "1")
 		x.slow.Visit(x.station, x.base)

@@ -20,7 +20,8 @@ The base keeps the bytes if the original is absent, is not archived or awaiting 
 
 ## Cost and what remains
 
-Only an operator empties `duplicates/`. The base adds nothing to it once less than a tenth of the disk would be free, and the old loss is then possible. It is also possible for a file that someone deleted from an intact disk,
+Only an operator empties `duplicates/`. The base first stopped adding to it once less than a tenth of the disk would be free, which
+brought the loss back on any disk that other data had filled so far. It now retains every such duplicate, and on a full disk the ack waits like that of any file. The loss remains possible for a file that someone deleted from an intact disk,
 which looks like an uplink's move.
 
 Two rows of `TestDuplicateOfAFileOnALostOutputDiskIsNotDiscarded` fail without the fix.

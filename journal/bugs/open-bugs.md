@@ -19,7 +19,6 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | --- | --- | --- | --- |
 | A database other than SQLite is copied inside a commit | C10 | `TestSnapshotIsNotTakenInsideADatabaseCommit` | [C10-C13-H9-limits-of-watching](C10-C13-H9-limits-of-watching.md) |
 | A closed file is overwritten | C13 | `TestClosedFrameThatAScanHasSeenIsDelivered` | [C10-C13-H9-limits-of-watching](C10-C13-H9-limits-of-watching.md) |
-| The new output disk is 90% full |  | `TestLastCopyOfAFileSurvivesANearlyFullNewOutputDisk` | [duplicate-of-lost-file](duplicate-of-lost-file.md) |
 
 ## No second copy is left
 

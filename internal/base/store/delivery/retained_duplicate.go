@@ -14,11 +14,7 @@ import (
 // After the loss of its output disk, the base cannot tell which files an uplink had taken. A duplicate of one must not
 // be delivered, and its ack may free the last copy. So the base retains its bytes outside the output tree.
 
-const (
-	earlierDiskFileName = "on-earlier-disk"
-	// minFreeSpaceDivisor keeps retained duplicates, which only an operator removes, from filling the disk.
-	minFreeSpaceDivisor = 10
-)
+const earlierDiskFileName = "on-earlier-disk"
 
 // recordNewOutputDisk follows a start without a delivery log.
 func (r *Registry) recordNewOutputDisk() error {
@@ -59,12 +55,8 @@ func (r *Registry) mayBeLastCopy(copies []*history.Entry) (mayBeLost bool) {
 	return mayBeLost
 }
 
-// retainDuplicate durably copies the staged file of d, unless the disk is nearly full.
-func (r *Registry) retainDuplicate(d *Delivery) error {
-	space, err := r.fs.GetSpace(r.layout.OutputDirectory)
-	if err != nil || space.FreeBytes-d.Entry.SizeBytes < space.TotalBytes/minFreeSpaceDivisor {
-		return err
-	}
+// retainDuplicate durably copies the staged file of d. On a full disk its ack waits like that of any file.
+func (r *Registry) retainDuplicate(d *Delivery) (err error) {
 	for _, path := range r.layout.ListRetentionPaths(&d.Entry) {
 		if isRetained, _ := r.tree.HasContent(path, &d.Entry, true); isRetained { // An unreadable file is no copy.
 			return nil
