@@ -33,6 +33,10 @@ func (s *Service) newEventFeed() *events.Feed {
 	return events.New(events.Options{
 		FS: s.FS, Directories: s.layout.ListHistoryDirectories(), Logger: s.Logger,
 		GetSets: s.getEventSets, VisitDelivered: s.visitDeliveries, NameExpired: s.nameExpiredFiles,
+		MayGetNames: func() (hasContact bool) {
+			s.Node.WithState(func(state *node.State) { hasContact = state.Scheduler.CountContacts() > 0 })
+			return hasContact
+		},
 		Now: func() fleet.Time { return fleet.ConvertTime(s.Clock.Now()) },
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -27,6 +28,8 @@ const (
 	defaultSegmentBytes = 1 << 20
 	// maxObservationCount bounds the memory while the log cannot be written. Each observation includes the earlier ones.
 	maxObservationCount = 256
+	// maxNameWait bounds the wait for the names of expired files.
+	maxNameWait = 5 * time.Second
 )
 
 // ErrInvalidCursor reports a cursor whose event the feed does not have.
@@ -43,6 +46,8 @@ type Options struct {
 	VisitDelivered func(ids custody.IDSet, visit func(id manifest.FileID, completesSet bool)) error
 	// NameExpired returns those of the files that need an [Expired] event now, with their paths or "".
 	NameExpired func(custody.IDSet) map[manifest.FileID]string
+	// MayGetNames reports whether a contact may still bring the name of an expired file, which gossip sends after the expiry.
+	MayGetNames func() bool
 	Now         func() fleet.Time
 	Logger      *slog.Logger
 
@@ -55,9 +60,11 @@ type Feed struct {
 	options  Options
 	replicas []replica
 
-	logMutex  sync.Mutex // guards the next two fields; taken before mutex
+	logMutex  sync.Mutex // guards the next three fields; taken before mutex
 	log       *eventLog  // nil until the first use, and after an error
 	isDamaged bool
+	// nameWaitStart is zero unless an expired file waits for its name.
+	nameWaitStart time.Time
 
 	mutex        sync.Mutex
 	latest       Sets
@@ -143,12 +150,20 @@ func (f *Feed) recordObservations(l *eventLog) error {
 		f.observations = append(observations, f.observations...)
 		return fmt.Errorf("record events: %w", err)
 	}
+	if !f.nameWaitStart.IsZero() { // A new observation makes the callers try again after their pauses.
+		f.mutex.Lock()
+		f.latest = Sets{}
+		f.mutex.Unlock()
+		f.Observe()
+	}
 	return nil
 }
 
 // buildBatches returns the events of observations that state lacks.
 func (f *Feed) buildBatches(state checkpoint, observations []observation) (batches []*batch, err error) {
 	var examinedExpiries custody.IDSet
+	waitStart := cmp.Or(f.nameWaitStart, time.Now())
+	f.nameWaitStart = time.Time{}
 	for _, o := range observations {
 		builder := batchBuilder{end: state.end, time: o.time}
 		err := f.options.VisitDelivered(o.sets[Delivered].Subtract(state.recorded[Delivered]), func(id manifest.FileID, completesSet bool) {
@@ -164,9 +179,14 @@ func (f *Feed) buildBatches(state checkpoint, observations []observation) (batch
 			builder.getBatch(false).addEvent(Archived, id)
 		}
 		if expired := o.sets[Expired].Subtract(state.recorded[Expired]); !expired.IsEmpty() && !expired.Equal(examinedExpiries) {
+			mayWait := time.Since(waitStart) < maxNameWait && f.options.MayGetNames() // first, so that an ended contact's names are seen
 			paths := f.options.NameExpired(expired)
 			for _, id := range slices.SortedFunc(maps.Keys(paths), manifest.FileID.Compare) {
-				builder.addExpiry(id, paths[id])
+				if paths[id] == "" && mayWait {
+					f.nameWaitStart = waitStart
+				} else {
+					builder.addExpiry(id, paths[id])
+				}
 			}
 			examinedExpiries = expired
 		}

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -28,6 +30,8 @@ type fakeBase struct {
 	sets      Sets
 	delivered []manifest.FileID // in commit order
 	expected  []string
+	// lacksNames and hasContact are those of the node.
+	lacksNames, hasContact bool
 }
 
 func requireSuccess(t *testing.T, err error) {
@@ -63,10 +67,13 @@ func (b *fakeBase) restart(fileSystem vfs.FS) {
 		NameExpired: func(ids custody.IDSet) map[manifest.FileID]string {
 			paths := map[manifest.FileID]string{}
 			for id := range ids.All() {
-				paths[id] = "path of " + id.String()
+				if paths[id] = "path of " + id.String(); b.lacksNames {
+					paths[id] = ""
+				}
 			}
 			return paths
 		},
+		MayGetNames: func() bool { return b.hasContact },
 	})
 }
 
@@ -308,4 +315,40 @@ func FuzzReadBatch(f *testing.F) {
 			t.Errorf("batch %+v does not have %d events", b, b.countEvents())
 		}
 	})
+}
+
+func TestExpiryWaitsForItsNameOnlyBrieflyAndDuringAContact(t *testing.T) {
+	id := manifest.FileID{Station: 1, Epoch: 2, Sequence: 3}
+	for name, test := range map[string]struct {
+		endWait      func(*fakeBase)
+		expectedPath string
+	}{
+		"name arrives": {func(b *fakeBase) { b.lacksNames = false }, "path of " + id.String()},
+		"contact ends": {func(b *fakeBase) { b.hasContact = false }, ""},
+		"timeout":      {func(*fakeBase) { time.Sleep(maxNameWait) }, ""},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newFakeBase(t)
+			listPaths := func() (paths []string) {
+				_, err := b.feed.Read(t.Context(), Cursor{}, func(group []Event) error {
+					for _, event := range group {
+						paths = append(paths, event.Path)
+					}
+					return nil
+				})
+				requireSuccess(t, err)
+				return paths
+			}
+			b.lacksNames, b.hasContact, b.sets[Expired] = true, true, custody.NewIDSet(id)
+			changed := b.feed.Observe()
+			if paths := listPaths(); len(paths) > 0 {
+				t.Fatalf("%s: the events have the paths %q during the contact, expected no event", name, paths)
+			}
+			<-changed // A follower tries again without another change.
+			test.endWait(b)
+			if paths := listPaths(); !slices.Equal(paths, []string{test.expectedPath}) {
+				t.Errorf("%s: the events have the paths %q, expected only %q", name, paths, test.expectedPath)
+			}
+		})
+	}
 }
