@@ -73,6 +73,7 @@ func TestPowerLossAtEveryOperationOfABarrierDeliversEachMemberOnce(t *testing.T)
 		return nil
 	}), "/")
 	x.restartStore(func(options *Options) { options.partFileCount = 8 })
+	x.store.disk.MarkQuick()
 	mutex.Lock()
 	observed = x.observed
 	mutex.Unlock()
@@ -96,6 +97,7 @@ func TestMemberThatABarrierFailsToWriteIsWrittenAgain(t *testing.T) {
 			}
 			return nil
 		}), "/")
+		x.store.disk.MarkQuick()
 		x.sendFiles(f)
 		if err := checkCrashedMembers(memory.Crash(nil), f, members, x.observed.listDelivered()); err != nil || !hasFailed.Load() || !x.observed.delivered[f.ID] {
 			t.Errorf("%s failure: %v; the write failed: %t; the bundle is acked: %t", name, err, hasFailed.Load(), x.observed.delivered[f.ID])

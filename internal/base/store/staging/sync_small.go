@@ -10,8 +10,8 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// Small files become durable in batches, with an fsync each. Many tiny ones share one barrier instead, which also writes all other
-// unsynced data of the file system. journal/base-small-files.md has the measurements.
+// Small files become durable in batches, with an fsync each. On a quick disk, many tiny ones share one barrier instead, which also writes
+// all other unsynced data of the file system. journal/base-small-files.md and journal/base-uneven-sizes.md have the measurements.
 
 const (
 	// Up to maxBatchBytes and maxBatchCount of small files share their fsyncs.
@@ -21,9 +21,7 @@ const (
 	maxConcurrentSyncs = 1024
 
 	// maxTinyBytes cost less to write twice than to fsync. A barrier also writes the staged payload of a bundle.
-	maxTinyBytes = 16 << 10
-	// maxQuickTinyBytes applies to a disk on which that payload costs no seeks.
-	maxQuickTinyBytes = 32 << 10
+	maxTinyBytes = 32 << 10
 	// MinBarrierCount tiny files are worth a barrier.
 	MinBarrierCount = 64
 	// After barrierTimeout the files of a barrier get fsyncs. So do all others, for barrierBackoffFactor times its duration after its end.
@@ -39,8 +37,9 @@ type SyncRequest struct {
 	// device's cache by itself. It may be called twice.
 	SetTime func() error
 
-	result *error
-	done   *sync.WaitGroup
+	deviceOffset uint64
+	result       *error
+	done         *sync.WaitGroup
 }
 
 // syncQueues has the requests that wait for a batch.
@@ -63,7 +62,7 @@ func (d *Disk) SyncSmall(requests ...SyncRequest) []error {
 	d.mutex.Lock()
 	for index := range requests {
 		r := &requests[index]
-		if r.result, r.done = &errs[index], &done; r.SizeBytes <= maxTinyBytes || d.isQuick && r.SizeBytes <= maxQuickTinyBytes {
+		if r.result, r.done = &errs[index], &done; d.isQuick && r.SizeBytes <= maxTinyBytes {
 			d.tinyQueue = append(d.tinyQueue, r)
 		} else {
 			d.queue = append(d.queue, r)
@@ -161,6 +160,7 @@ func (d *Disk) runBatches() {
 			for _, r := range batch { // Otherwise ext4 rounds each file's space up, and takes it from a pool of the present CPU.
 				r.File.Preallocate(0, r.SizeBytes)
 			}
+			d.sortByDeviceOffset(batch)
 			for _, r := range batch {
 				_ = r.File.StartWriteback(0, r.SizeBytes) // The fsync reports any error.
 			}
@@ -177,6 +177,20 @@ func (d *Disk) runBatches() {
 			return nil
 		})
 	}
+}
+
+// sortByDeviceOffset saves the seeks of a hard disk. ext4 places files of mixed sizes in several regions, and fills the gaps later.
+func (d *Disk) sortByDeviceOffset(batch []*SyncRequest) {
+	d.mutex.Lock()
+	isQuick := d.isQuick
+	d.mutex.Unlock()
+	if isQuick {
+		return
+	}
+	for _, r := range batch {
+		r.deviceOffset = vfs.FindDeviceOffset(r.File)
+	}
+	slices.SortStableFunc(batch, func(a, b *SyncRequest) int { return cmp.Compare(a.deviceOffset, b.deviceOffset) })
 }
 
 // takeBatch clears isRunningBatches if it returns nothing.

@@ -45,6 +45,7 @@ func (b delayedBarrier) Done() <-chan struct{} { return b.done }
 
 func newBarrierFixture(t *testing.T) *barrierFixture {
 	x := &barrierFixture{t: t, memory: vfs.NewMemory(), disk: NewDisk()}
+	x.disk.MarkQuick()
 	x.fileSystem = x.memory
 	x.disk.startBarrier = func(files []vfs.File) (vfs.Barrier, error) {
 		x.barrierCount++
@@ -103,10 +104,9 @@ func TestOnlyManyTinyFilesShareABarrier(t *testing.T) {
 		x.syncFiles(MinBarrierCount-1, 1)
 		x.syncFiles(MinBarrierCount, maxTinyBytes+1)
 		x.expectCounts(1, 2*MinBarrierCount-1)
-		x.disk.MarkQuick()
-		x.syncFiles(MinBarrierCount, maxQuickTinyBytes)
-		x.syncFiles(MinBarrierCount, maxQuickTinyBytes+1)
-		x.expectCounts(2, 3*MinBarrierCount-1)
+		x.disk.isQuick = false
+		x.syncFiles(MinBarrierCount, 1)
+		x.expectCounts(1, 3*MinBarrierCount-1)
 	})
 }
 
