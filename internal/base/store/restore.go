@@ -44,6 +44,9 @@ func (s *Store) checkHoldAt(file *stagedFile, settlement *delivery.Settlement) e
 	if s.isBeyondCutOff(file) {
 		return errBeyondCutOff
 	}
+	if s.dependencies.acknowledgeIfReplaced(file.ID, file.getFileID()) { // An expiry may have settled its version before the ack.
+		return errOtherCopy
+	}
 	if id := file.getFileID(); !settlement.IsReleased(id) {
 		if err := s.checkRestoreHold(id); err != nil {
 			return err

@@ -182,6 +182,7 @@ func (p *planner) recordImported(rows []*history.Entry) error {
 	if len(rows) == 0 {
 		return nil
 	}
+	sortVersions(rows)
 	r, paths := p.registry, make([]history.PathKey, len(rows))
 	var ids custody.IDSetBuilder
 	for index, row := range rows {
@@ -209,6 +210,21 @@ func (p *planner) recordImported(rows []*history.Entry) error {
 	r.RequestReview()
 	r.Events.Notify()
 	return nil
+}
+
+// sortVersions gives the rows of each path the order of their numbers, without which a revert can look like a duplicate.
+func sortVersions(rows []*history.Entry) {
+	rowsByPath := make(map[history.PathKey][]*history.Entry, len(rows))
+	for _, row := range rows {
+		rowsByPath[row.PathKey()] = append(rowsByPath[row.PathKey()], row)
+	}
+	for _, versions := range rowsByPath {
+		slices.SortStableFunc(versions, func(a, b *history.Entry) int { return cmp.Compare(a.Version, b.Version) })
+	}
+	for index, row := range rows {
+		versions := rowsByPath[row.PathKey()]
+		rows[index], rowsByPath[row.PathKey()] = versions[0], versions[1:]
+	}
 }
 
 // resolveRowPosition orders a resend like its original, because a row does not say whether it was the newest version.

@@ -11,7 +11,8 @@ import (
 // given it its path. See journal/restore-by-import.md.
 
 // isUncertain reports whether an earlier base may have delivered a later version that the history lacks.
-// A requested candidate is also written for its later duplicates, of which one may be known to be the newest.
+// A requested candidate is also written for its later duplicates, of which one may be known to be the newest. So is a copy
+// that the station's source still matches.
 func (in Input) isUncertain() bool {
 	isCertain := func(version *history.Entry) bool {
 		return in.mayBeNewest(version) && (in.Accepted.Contains(version.ID) || !slices.ContainsFunc(in.OpenRows, func(row *history.Entry) bool {
@@ -19,7 +20,8 @@ func (in Input) isUncertain() bool {
 		}))
 	}
 	return !isCertain(in.Candidate) && !slices.ContainsFunc(in.Copies, func(other *history.Entry) bool {
-		return in.IsRequested && other.Outcome == history.Duplicate && in.Order.IsNewer(other, in.Candidate) && isCertain(other)
+		isLaterDuplicate := in.IsRequested && other.Outcome == history.Duplicate && in.Order.IsNewer(other, in.Candidate)
+		return (isLaterDuplicate || in.Unchanged.Contains(other.ID)) && isCertain(other)
 	})
 }
 
