@@ -149,7 +149,7 @@ func (s *Service) findNextPush() (next *custody.Push) {
 		lost := state.Ledger.GetPushReport(s.findBase(state.Ledger)).Missing
 		settled := state.Ledger.GetSettledPushes()
 		mayBeReplayedSettings := func(push *custody.Push) bool {
-			return settled.Contains(push.ID) && push.SizeBytes <= maxSettingsPushBytes
+			return (settled.Contains(push.ID) || s.predatesRestore(push.AcceptedAt)) && push.SizeBytes <= maxSettingsPushBytes
 		}
 		for _, push := range s.listUnprocessed(state.Ledger) {
 			switch {
@@ -186,7 +186,7 @@ type pieceSource interface {
 func (s *Service) applyPush(push *custody.Push, source pieceSource) error {
 	opened, err := s.openPush(push, source)
 	if err == nil {
-		err = s.applyContent(content{push.ID, opened.GetKind(), opened.GetTimestamp(), func(visit bundle.FileVisitor) error {
+		err = s.applyContent(content{push.ID, opened.GetKind(), push.AcceptedAt, opened.GetTimestamp(), func(visit bundle.FileVisitor) error {
 			return opened.ReadFiles(source.ReadPieces, visit)
 		}})
 	}
@@ -219,6 +219,7 @@ func (s *Service) openPush(push *custody.Push, source pieceSource) (*bundle.Open
 type content struct {
 	id        manifest.FileID
 	kind      bundle.Kind
+	createdAt fleet.Time
 	timestamp int64
 	readFiles func(bundle.FileVisitor) error
 }

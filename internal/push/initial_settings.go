@@ -12,7 +12,7 @@ import (
 
 	"courier/internal/config"
 	"courier/internal/custody"
-	"courier/internal/format/manifest"
+	"courier/internal/fleet"
 	"courier/internal/node"
 	"courier/internal/push/bundle"
 	"courier/internal/push/desired"
@@ -34,11 +34,17 @@ func (s *Service) listQueuedPushes() (queued []*custody.Push) {
 	return queued
 }
 
-// listLaterSettings returns the valid settings that follow push id, if that is from the enrollment or is replayed.
-func (s *Service) listLaterSettings(id manifest.FileID) (later []*trial, err error) {
-	var isReplayed bool
+// predatesRestore reports whether the node was restored after a push was created. The lost store may then have applied
+// the push although it is still pending, and may have applied earlier ones whose replay has yet to begin.
+func (s *Service) predatesRestore(createdAt fleet.Time) bool {
+	return s.core.Node.WasRestored() && createdAt <= fleet.ConvertTime(s.core.Node.Lineage.GetRestoredAt())
+}
+
+// listLaterSettings returns the valid settings that follow push, if that is from the enrollment, is replayed or predates a restore.
+func (s *Service) listLaterSettings(push content) (later []*trial, err error) {
+	id, isReplayed := push.id, false
 	s.core.Node.WithState(func(state *node.State) { isReplayed = state.Ledger.GetSettledPushes().Contains(id) })
-	if !isReplayed && s.findInitialPush(origin{Push: id.String()}) < 0 {
+	if !isReplayed && !s.predatesRestore(push.createdAt) && s.findInitialPush(origin{Push: id.String()}) < 0 {
 		return nil, nil
 	}
 	addSettings := func(push *custody.Push, source pieceSource) {
@@ -144,10 +150,10 @@ func (s *Service) listFallbackKeys(current config.Config, staged *trial, later [
 	return slices.DeleteFunc(slices.Clone(staged.Keys), func(key string) bool { return !isFallback(key) })
 }
 
-// splitObsoleteKeys keeps a new or restored node from running with the obsolete part of staged, the settings of push id.
+// splitObsoleteKeys keeps a new or restored node from running with the obsolete part of staged, the settings of push.
 // It removes that part from staged and returns it, or nil. staged.Patch becomes nil if nothing remains.
-func (s *Service) splitObsoleteKeys(id manifest.FileID, staged *trial) (obsolete *trial, err error) {
-	later, err := s.listLaterSettings(id)
+func (s *Service) splitObsoleteKeys(push content, staged *trial) (obsolete *trial, err error) {
+	later, err := s.listLaterSettings(push)
 	if err != nil || len(later) == 0 {
 		return nil, err
 	}

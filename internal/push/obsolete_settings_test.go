@@ -3,14 +3,18 @@ package push
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"courier/internal/config"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/identity/identitytest"
+	"courier/internal/knownbug"
 	"courier/internal/node"
+	"courier/internal/node/lineage"
 	"courier/internal/push/bundle"
 	"courier/internal/storage/vfs"
 )
@@ -66,6 +70,26 @@ func replaySettings(t *testing.T, authority identitytest.Fleet, s *Service, patc
 	}
 }
 
+// markRestored makes s a node that was restored at restoredAt.
+func (s *Service) markRestored(restoredAt time.Time) {
+	s.core.Node.Lineage.Update(func(own *lineage.State) { own.MarkRestored(restoredAt) })
+}
+
+// sendAfterRestore gives s pushes one at a time that were pending at its restore.
+func sendAfterRestore(t *testing.T, authority identitytest.Fleet, s *Service, patches ...string) {
+	var pieces []bundle.Piece
+	for index, patch := range patches {
+		sealed := sealPush(t, authority, s.core.Identity, bundle.KindConfig, uint32(index+1), config.FileName, patch)
+		_, err := s.core.Node.MergeRecords(sealed.record)
+		requireSuccess(t, err)
+		pieces = append(pieces, sealed.pieces...)
+	}
+	s.markRestored(time.Now())
+	for _, p := range pieces {
+		requireSuccess(t, s.AddPiece(p), s.Commit())
+	}
+}
+
 // acceptTrials passes every trial, and returns the settings of each.
 func (s *Service) acceptTrials(t *testing.T) (tried []config.Config) {
 	for requireSuccess(t, s.Commit()); s.state.HasTrial(); requireSuccess(t, s.Commit()) {
@@ -86,7 +110,9 @@ func TestObsoleteWatchRemovesNoSource(t *testing.T) {
 		"unwatch refused":   {[]string{removing, "contact_hook = ['/missing']\nunwatch = ['/data']"}, []string{"a"}},
 		"one of two":        {[]string{formatWatch("a", "never") + formatWatch("b", "never"), formatWatch("a", "never") + "settle_time = '1s'"}, []string{"b", "a"}},
 	} {
-		for source, addPushes := range map[string]func(*testing.T, identitytest.Fleet, *Service, ...string){"enrollment": enrollWithSettings, "replay": replaySettings} {
+		for source, addPushes := range map[string]func(*testing.T, identitytest.Fleet, *Service, ...string){
+			"enrollment": enrollWithSettings, "replay": replaySettings, "pending": sendAfterRestore,
+		} {
 			t.Run(source+"/"+name, func(t *testing.T) {
 				authority, s := startStation(t)
 				addPushes(t, authority, s, test.patches...)
@@ -103,6 +129,47 @@ func TestObsoleteWatchRemovesNoSource(t *testing.T) {
 					t.Errorf("the final watches have the prefixes %q, expected %q", prefixes, test.expectedPrefixes)
 				}
 			})
+		}
+	}
+}
+
+// overtakeReplay gives a station that was restored after restoreDelay an unwatch, and then the replay of its watch.
+func overtakeReplay(t *testing.T, restoreDelay time.Duration) (tried []config.Config) {
+	authority, s := startStation(t)
+	watch := sealPush(t, authority, s.core.Identity, bundle.KindConfig, 1, config.FileName, formatWatch("a", "accepted"))
+	unwatch := sealPush(t, authority, s.core.Identity, bundle.KindConfig, 2, config.FileName, "unwatch = ['/data']")
+	s.markRestored(time.Now().Add(restoreDelay))
+	requireSuccess(t, s.receivePush(unwatch))
+	tried = s.acceptTrials(t)
+	s.mergeReplay(watch.record.Body.(*custody.Push))
+	requireSuccess(t, s.receivePush(watch))
+	return append(tried, s.acceptTrials(t)...)
+}
+
+func hasWatch(settings config.Config) bool { return len(settings.Watches) > 0 }
+
+func TestUnwatchFromBeforeARestoreEndsAReplayedWatch(t *testing.T) {
+	if tried := overtakeReplay(t, 0); len(tried) != 1 || hasWatch(tried[0]) {
+		t.Errorf("the node has tried %+v, expected only the unwatch", tried)
+	}
+}
+
+func TestUnwatchFromAfterARestoreEndsAReplayedWatch(t *testing.T) {
+	knownbug.Expect(t, "restored-station-revives-ended-watch", "runs the ended watch")
+	if slices.ContainsFunc(overtakeReplay(t, -time.Hour), hasWatch) {
+		t.Error("the node runs the ended watch")
+	}
+}
+
+func TestMistypedUnwatchFailsUnlessItPredatesARestore(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		authority, s := startStation(t)
+		if isRestored {
+			s.markRestored(time.Now().Add(-time.Hour))
+		}
+		requireSuccess(t, s.receivePush(sealPush(t, authority, s.core.Identity, bundle.KindConfig, 1, config.FileName, "unwatch = ['/date']")))
+		if failure := s.state.get().Failure; !strings.Contains(failure, "unwatch") {
+			t.Errorf("with isRestored=%t the failure is %q, expected it to name unwatch", isRestored, failure)
 		}
 	}
 }

@@ -87,9 +87,10 @@ func (s *Service) stageConfig(push content) error {
 	if err := staged.selectKeys(s.state.get()); err != nil {
 		return err
 	}
-	obsolete, err := s.splitObsoleteKeys(push.id, staged)
+	obsolete, err := s.splitObsoleteKeys(push, staged)
 	if err == nil && staged.Patch != nil {
-		err = s.checkSettings(staged, s.findInitialPush(staged.origin) >= 0 || len(s.state.get().FallbackSettings) > 0)
+		isCatchingUp := s.findInitialPush(staged.origin) >= 0 || len(s.state.get().FallbackSettings) > 0 || s.predatesRestore(push.createdAt)
+		err = s.checkSettings(staged, isCatchingUp)
 	}
 	if err != nil {
 		return err
@@ -106,7 +107,7 @@ func (s *Service) stageConfig(push content) error {
 }
 
 // checkSettings returns a refusal of settings that cannot work, and sets what their trial requires. If isCatchingUp, they
-// may end a watch that the node has skipped.
+// may end a watch that the node has skipped or lost.
 func (s *Service) checkSettings(staged *trial, isCatchingUp bool) error {
 	current, patched, err := s.state.patchConfig(staged.Patch)
 	if err != nil {

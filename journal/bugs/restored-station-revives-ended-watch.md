@@ -17,3 +17,9 @@ I considered recording the key and keeping the refusal, but the rest of that pus
 
 The fix and its Go test are removed, so the bug is open and its case is expected to fail. A tester, which is a model, showed in one run that a mistyped
 `unwatch` was reported as `applied` while the real watch went on. That needs no fault, and the old bug needs a restore.
+
+## Fixed for a push from before the restore
+
+The same rule now applies only to a push that was created before the node's restore, so a mistyped `unwatch` still fails at every other time
+(`TestUnwatchFromBeforeARestoreEndsAReplayedWatch`, `TestMistypedUnwatchFailsUnlessItPredatesARestore`). An `unwatch` that is created between the restore and the replay
+still fails visibly, and the watch returns (`TestUnwatchFromAfterARestoreEndsAReplayedWatch`, expected to fail).

@@ -18,3 +18,8 @@ A restored station that first meets a relay with no record of the later push sti
 
 The fix and its Go test are removed, so the bug is open and its case is expected to fail. A tester, which is a model, showed two regressions in one run each.
 A refused push disabled the removal that an applied one had set, without any fault. After one cut contact, a push of a file delayed the end of a removal.
+
+## Fixed
+
+Both regressions were at nodes that had never been restored. A pending push now counts as replayed only if it was created before the node's restore, which
+leaves plain use as it was. The rule compares the station's clock with the base's: a station whose clock is behind at its restore keeps the old behavior.
