@@ -56,6 +56,9 @@ type PushPlan struct {
 	LastSequence  uint32   `json:"last_sequence"`
 	LastTimestamp int64    `json:"last_timestamp"`
 	RevokedNodes  []string `json:"revoked_nodes,omitempty"`
+	// ExpiredPushes were given up. ReleasedPushes are the others that have been announced.
+	ExpiredPushes  []manifest.FileID `json:"expired_pushes,omitempty"`
+	ReleasedPushes []manifest.FileID `json:"released_pushes,omitempty"`
 	// IsGroup reports that the base is a group, which is no recipient.
 	IsGroup bool `json:"is_group,omitempty"`
 }

@@ -80,10 +80,21 @@ func (p *pushPlan) sendPush(content pushContent, recipients []*identity.Certific
 		return push, err
 	}
 	stored.ID = push.ID
-	if err := getDesiredStore(p.command).AddPush(stored, blocks); err != nil {
+	if err := p.storePush(stored, blocks); err != nil {
 		return nil, fmt.Errorf("push %d is sent, but nodes that are enrolled later will not get it: %w", push.ID.Sequence, err)
 	}
 	return push, nil
+}
+
+// storePush adds a push to the fleet directory, in place of the second stages that the base has given up.
+func (p *pushPlan) storePush(stored desired.Push, blocks io.ReaderAt) error {
+	store := getDesiredStore(p.command)
+	for _, id := range p.ExpiredPushes {
+		if err := store.RemovePush(id); err != nil {
+			return err
+		}
+	}
+	return store.AddPush(stored, blocks, p.ReleasedPushes...)
 }
 
 // sealDraft gives draft its sequence number and its times, and seals it.

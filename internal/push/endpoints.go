@@ -3,6 +3,7 @@ package push
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"courier/internal/api"
 	"courier/internal/fleet"
@@ -43,6 +44,12 @@ func (s *Service) preparePush(_ context.Context, certificates [][]byte) (plan ap
 	s.core.Node.WithState(func(state *node.State) {
 		for id := range state.Ledger.GetSettledPushes().All() {
 			plan.LastSequence = max(plan.LastSequence, id.Sequence)
+		}
+		expired := state.Ledger.GetExpiredPushes()
+		plan.ExpiredPushes = slices.Collect(expired.All())
+		plan.ReleasedPushes = slices.Collect(state.Ledger.GetSettledPushes().Subtract(expired).All())
+		for _, push := range state.Ledger.ListPendingPushes() {
+			plan.ReleasedPushes = append(plan.ReleasedPushes, push.ID)
 		}
 		s.PublishReport(state)
 		for _, sent := range s.history {

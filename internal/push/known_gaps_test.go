@@ -44,3 +44,15 @@ func TestEnrolledPeersDoNotWaitForAStagedProgram(t *testing.T) {
 		t.Error("the node has no peers for its first contact")
 	}
 }
+
+func TestEnrolledFilesWaitForAHeldStage(t *testing.T) {
+	knownbug.Expect(t, "later-node-runs-staged-program-last", "has overtaken")
+	authority, s := startStation(t)
+	enrollWithPushes(t, authority, s, "step-1", "1", "step-2", "2")
+	var err error
+	s.initial, err = s.getInitialStore().ListPushes()
+	s.hasListedInitial, s.initial[0].IsSecondStage = true, true
+	if requireSuccess(t, err, s.Commit()); s.readInbox("step-2") != "" {
+		t.Error("push 2 has overtaken push 1")
+	}
+}

@@ -6,6 +6,6 @@
 
 **Cause.** `desired.Store.AddPush` keeps the newest three pushes of the same paths, and counts second stages that are held or expired.
 
-**Open.** No fix was tried. The fleet directory does not record which second stages the base has released.
+**Fix.** The base names the expired and the released pushes when `push` prepares a new one. The command deletes the former from the fleet directory, and counts only the latter.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case, and `TestHeldStagesDisplaceNoReleasedOne`.

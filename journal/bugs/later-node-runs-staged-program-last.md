@@ -6,6 +6,9 @@
 
 **Cause.** `applyInitialPushes` skips a second stage until the first contact shows its release, and meanwhile applies all later pushes.
 
-**Open.** No fix was tried. Later files cannot simply wait, because the settings for the first contact may name one as a hook.
+**Fix.** Later files cannot simply wait, because the settings for the first contact may name one as a hook. Instead, each later push records in the fleet directory which
+second stages the base has released, and a new node applies those in order. An upgrade keeps waiting for the first contact, which its trial needs.
 
-**Tests.** The case, which is expected to fail.
+**Still open.** If no push follows the release, a push that was made while the stage was held still overtakes it at a new node (`TestEnrolledFilesWaitForAHeldStage`, expected to fail).
+
+**Tests.** The case, and `TestReleasedProgramNoLongerWaitsForAContact`.

@@ -144,11 +144,9 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | --- | --- |
 | `recovery/standing_slash_pattern_cannot_be_cancelled` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
 | `upgrade/disk_sync_keeps_unreachable_peers` | [disk-sync-keeps-unreachable-peers](disk-sync-keeps-unreachable-peers.md) |
-| `upgrade/failed_upgrades_evict_upgrade_for_later_nodes` | [failed-upgrades-evict-upgrade-for-later-nodes](failed-upgrades-evict-upgrade-for-later-nodes.md) |
 | `upgrade/later_node_gets_superseded_file` | [later-node-gets-superseded-file](later-node-gets-superseded-file.md) |
-| `upgrade/later_node_runs_staged_program_last` | [later-node-runs-staged-program-last](later-node-runs-staged-program-last.md) |
-| `upgrade/restored_station_revives_ended_watch` | [restored-station-revives-ended-watch](restored-station-revives-ended-watch.md) |
-| `upgrade/restored_station_runs_obsolete_removal_of_pending_push` | [restored-station-runs-obsolete-removal-of-pending-push](restored-station-runs-obsolete-removal-of-pending-push.md) |
+| `TestEnrolledFilesWaitForAHeldStage` | [later-node-runs-staged-program-last](later-node-runs-staged-program-last.md) |
+| `TestUnwatchFromAfterARestoreEndsAReplayedWatch` | [restored-station-revives-ended-watch](restored-station-revives-ended-watch.md) |
 | `upgrade/returned_relay_refuses_settings_before_their_program` | [returned-relay-refuses-settings-before-their-program](returned-relay-refuses-settings-before-their-program.md) |
 | `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor`, `TestScenarioStationKeepsItsAcksOnADiskThatRefusesOverwrites` | [import-finds-after-review](import-finds-after-review.md) |
 | `TestRestoredBaseAddsAReturnedRequestToItsOwn` | [relay-drops-request-of-lost-base](relay-drops-request-of-lost-base.md) |

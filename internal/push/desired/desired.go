@@ -51,6 +51,10 @@ type Push struct {
 	Paths     []string `json:"paths,omitempty"`
 }
 
+func (p Push) isUpgrade() bool {
+	return slices.ContainsFunc(p.Paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), "courier-linux-") })
+}
+
 // Store is the pushes in a fleet directory or a node directory. It verifies nothing that it reads.
 type Store struct {
 	FS        vfs.FS
@@ -114,8 +118,8 @@ func (s Store) writeBlocks(id manifest.FileID, blocks io.ReaderAt) error {
 }
 
 // AddPush durably stores push, and removes the oldest pushes of the same files to the same recipients. blocks
-// has the sealed blocks of all pieces, in order.
-func (s Store) AddPush(push Push, blocks io.ReaderAt) error {
+// has the sealed blocks of all pieces, in order. A second stage that is not in releasedIDs may yet expire, so it displaces no other.
+func (s Store) AddPush(push Push, blocks io.ReaderAt, releasedIDs ...manifest.FileID) error {
 	if err := s.writeBlocks(push.ID, blocks); err != nil {
 		return err
 	}
@@ -123,13 +127,21 @@ func (s Store) AddPush(push Push, blocks io.ReaderAt) error {
 		return err
 	}
 	pushes, err := s.ListPushes()
-	isUpgrade := slices.ContainsFunc(push.Paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), "courier-linux-") })
 	var versions []Push
 	neededIndex := -1 // of the first version that settings follow, which may name it as a hook
 	for _, other := range pushes {
+		if other.IsSecondStage && !slices.Contains(releasedIDs, other.ID) {
+			continue
+		}
+		// A new node can then apply it before the later pushes. An upgrade still waits for the first contact, since its
+		// trial needs one and would block the settings that bring it about.
+		if other.IsSecondStage && !other.isUpgrade() {
+			other.IsSecondStage = false
+			err = errors.Join(err, s.writeDescription(other))
+		}
 		if other.Kind == bundle.KindFiles && slices.Equal(other.Paths, push.Paths) && slices.Equal(other.Selectors, push.Selectors) {
 			versions = append(versions, other)
-		} else if other.Kind != bundle.KindFiles && neededIndex < 0 && !isUpgrade {
+		} else if other.Kind != bundle.KindFiles && neededIndex < 0 && !push.isUpgrade() {
 			neededIndex = len(versions) - 1
 		}
 	}
