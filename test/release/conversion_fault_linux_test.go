@@ -2,6 +2,7 @@ package release
 
 import (
 	"bufio"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -18,7 +19,7 @@ import (
 )
 
 var conversionFault = flag.String("conversion-fault", "",
-	`interrupt the first starts on each extracted store at random points: "kill" needs strace, and "full-disk" needs root`)
+	`interrupt the first starts on each extracted store at random points: "kill" needs strace, "full-disk" root, and "power-loss" both`)
 
 const (
 	faultyStartCount = 2
@@ -26,12 +27,36 @@ const (
 	maxRunDuration = 200 * time.Millisecond
 )
 
-// mountFleetDisk puts the empty f.directory on a tmpfs, if the fault needs one.
+// mountFleetDisk puts the empty f.directory on a file system of its own, if the fault needs one.
 func (f *pinnedFleet) mountFleetDisk() {
-	if *conversionFault == "full-disk" {
-		requireSuccess(f.t, unix.Mount("tmpfs", f.directory, "tmpfs", 0, ""))
-		f.t.Cleanup(func() { requireSuccess(f.t, unix.Unmount(f.directory, unix.MNT_DETACH)) })
+	switch *conversionFault {
+	case "full-disk":
+		f.runCommand("mount", "-t", "tmpfs", "tmpfs", f.directory)
+	case "power-loss":
+		f.runCommand("mkfs.ext4", "-q", "-E", "lazy_journal_init", f.getImagePath(), "2G")
+		f.runCommand("mount", "-o", "loop", f.getImagePath(), f.directory)
+	default:
+		return
 	}
+	f.t.Cleanup(func() { requireSuccess(f.t, unix.Unmount(f.directory, unix.MNT_DETACH)) })
+}
+
+func (f *pinnedFleet) getImagePath() string { return f.directory + ".ext4" }
+
+func (f *pinnedFleet) runCommand(name string, arguments ...string) {
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
+		f.t.Fatalf("%s %q: %v\n%s", name, arguments, err, output)
+	}
+}
+
+// cutPower discards what ext4 has not committed, and mounts it again.
+func (f *pinnedFleet) cutPower() {
+	const shutdownRequest, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH
+	descriptor, err := unix.Open(f.directory, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	requireSuccess(f.t, err)
+	requireSuccess(f.t, errors.Join(unix.IoctlSetPointerInt(descriptor, shutdownRequest, noLogFlush), unix.Close(descriptor)))
+	clitest.WaitUntil(f.t, "the disk is unmounted", func() bool { return unix.Unmount(f.directory, 0) == nil })
+	f.runCommand("mount", "-o", "loop", f.getImagePath(), f.directory)
 }
 
 // interruptConversions starts each node with -conversion-fault, and leaves it stopped.
@@ -52,6 +77,10 @@ func (f *pinnedFleet) startWithFault(nodeDirectory string) {
 	var prefix []string
 	var fault string
 	switch *conversionFault {
+	case "power-loss":
+		f.runCommand("sync", "-f", f.directory)
+		defer f.cutPower()
+		fallthrough
 	case "kill":
 		calls := []string{"fsync", "fdatasync", "renameat", "unlinkat", "pwrite64"}
 		call := calls[rand.N(len(calls))]
@@ -65,7 +94,7 @@ func (f *pinnedFleet) startWithFault(nodeDirectory string) {
 		f.resizeFleetDisk(disk.Blocks - disk.Bfree + freeBlockCount)
 		defer f.resizeFleetDisk(disk.Blocks)
 	default:
-		f.t.Fatalf("-conversion-fault is %q, expected kill or full-disk", *conversionFault)
+		f.t.Fatalf("-conversion-fault is %q, expected kill, full-disk or power-loss", *conversionFault)
 	}
 	arguments := append(prefix, clitest.GetBinary(f.t), "run", "-d", nodeDirectory, "--listen", clitest.NewListenAddress(), "--no-discovery")
 	command := exec.Command(arguments[0], arguments[1:]...)
@@ -74,11 +103,16 @@ func (f *pinnedFleet) startWithFault(nodeDirectory string) {
 	requireSuccess(f.t, err)
 	requireSuccess(f.t, command.Start())
 	hasStarted := false // The API cannot tell, because a full disk has no space for its address.
-	for lines := bufio.NewScanner(log); !hasStarted && lines.Scan(); {
+	lines := bufio.NewScanner(log)
+	for !hasStarted && lines.Scan() {
+		f.t.Log(lines.Text())
 		hasStarted = strings.Contains(lines.Text(), "node started")
 	}
 	time.Sleep(rand.N(maxRunDuration))
 	_ = unix.Kill(-command.Process.Pid, unix.SIGKILL) // The daemon may have exited, but its PID is not yet free.
+	for lines.Scan() {
+		f.t.Log(lines.Text())
+	}
 	f.t.Logf("%s with %s: started %t, %v", filepath.Base(nodeDirectory), fault, hasStarted, command.Wait())
 	clitest.WaitUntil(f.t, "the process group has ended", func() bool { return unix.Kill(-command.Process.Pid, 0) != nil })
 }

@@ -114,6 +114,9 @@ func checkDeliveryFinishes(t *testing.T, f deltaFleet) {
 }
 
 func TestReleasedSecondCopiesReplaceLostFiles(t *testing.T) {
+	if *conversionFault == "full-disk" {
+		t.Skip("a station below min_free_space drops its second copies")
+	}
 	runWithSecondCopyStores(t, checkLostFilesAreReplaced)
 }
 

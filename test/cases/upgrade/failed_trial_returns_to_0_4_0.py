@@ -43,7 +43,7 @@ def has_release(node: Node, release: str) -> bool:
 def start_trial(node: Node) -> dict[str, Any]:
     push = base.push_files(node.name, WORK_DIRECTORY / "dist" / BINARY_NAME)[0]
     require_condition(lambda: van.visit_nodes(base), "the van has the push", 120)
-    require_condition(lambda: not has_release(node, "0.4.0") or not van.visit_nodes(node, timeout_seconds=5), f"{node.name} has the push", 120)
+    van.visit_nodes(node, timeout_seconds=120)  # A second contact could pass the trial.
     require_condition(lambda: has_release(node, release), f"{node.name} tries the binary", 240)
     return push
 
