@@ -41,11 +41,11 @@ func BuildGroupFiles(directory string, settings config.Config) (member.Files, er
 	return files, err
 }
 
-// DiscardStaging removes the pieces that a former leader has staged, except for keptPaths. The relays still have them.
+// DiscardStaging durably removes the pieces that a former leader has staged, except for keptPaths. The relays still have them.
 func DiscardStaging(fileSystem vfs.FS, directory string, settings config.Config, keptPaths map[string]bool) error {
 	layout := BuildLayout(directory, settings)
 	entries, err := fileSystem.ReadDir(layout.GetStagingDirectory())
-	if len(entries) == 0 || errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	// An intent in the journal would take the absence of its file for a delivery.
@@ -61,5 +61,5 @@ func DiscardStaging(fileSystem vfs.FS, directory string, settings config.Config,
 			err = cmp.Or(err, vfs.RemoveIfExists(fileSystem, path))
 		}
 	}
-	return err
+	return cmp.Or(err, fileSystem.SyncDirectory(layout.GetStagingDirectory()))
 }

@@ -179,6 +179,10 @@ func (g *groupMember) runTerms(ctx context.Context, pushState *push.StateFile) e
 			if err != nil {
 				return nil
 			}
+			if err := term.ClaimStaging(func() error { return base.DiscardStaging(d.FS, g.files.NodeDirectory, d.Config, nil) }); err != nil {
+				d.Logger.Warn("cannot remove the pieces that this member has staged", "error", err)
+				continue
+			}
 			if err := g.serveTerm(ctx, term, pushState); err != nil {
 				return err
 			}

@@ -2,9 +2,12 @@ package simulation
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
+
+	"courier/internal/storage/vfs"
 )
 
 // runGroupScenario runs script on a group of three that retains 4 KiB of its log.
@@ -63,5 +66,50 @@ func TestScenarioBundleFitsASmallBase(test *testing.T) {
 		for number := range 8 {
 			station.sendVersion(station.newSource("sent", ""), newIncompressibleContent(number, t.getMaxFileBytes()-1000))
 		}
+	})
+}
+
+// killBeforeMutation applies to the running process of m.
+func (m *machine) killBeforeMutation(isDue func(vfs.Op) bool) {
+	m.trial.archive.mutex.Lock()
+	defer m.trial.archive.mutex.Unlock()
+	p := m.process
+	m.beforeMutation = func(op vfs.Op) {
+		if isDue(op) {
+			p.kill()
+		}
+	}
+}
+
+// The first leader dies with the file in staging. The second delivers it, and dies before it has logged that. A power loss then
+// undoes the removals by which the first has emptied its staging directory, and it leads again.
+func TestScenarioFormerLeaderRepeatsNoDeliveryOfItsSuccessor(test *testing.T) {
+	runGroupScenario(test, nil, func(t *trial, first *machine, followers []*machine) {
+		g, station := t.group, t.stations[0]
+		source := station.newSource("sent", "")
+		station.sendVersion(source, newIncompressibleContent(1, 1000))
+		t.runContact(t.relays[0], station)
+		stopMembers(followers[0])
+		first.killBeforeMutation(func(op vfs.Op) bool { return op == vfs.OpChtimes })
+		t.runContact(t.relays[0], first)
+		staged := vfs.NewMemory()
+		t.copyTree(first.disk, staged, stagingDirectory)
+		stopMembers(first)
+		g.startMembers(followers[0])
+		second := g.ensureLeader().machine
+		g.startMembers(first)
+		g.waitUntilCaughtUp()
+		third := followers[1-slices.Index(followers, second)]
+		stopMembers(third)
+		secondDisk := second.disk
+		second.killBeforeMutation(func(vfs.Op) bool {
+			_, err := secondDisk.Stat(filepath.Join(outputDirectory, station.Name, source.path))
+			return err == nil
+		})
+		t.runContact(t.relays[0], second)
+		stopMembers(second, first)
+		t.copyTree(staged, first.disk, stagingDirectory)
+		g.startMembers(first, third)
+		g.ensureLeader()
 	})
 }

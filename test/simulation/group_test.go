@@ -10,6 +10,7 @@ import (
 	"courier/internal/base"
 	"courier/internal/base/group/member"
 	"courier/internal/identity"
+	"courier/internal/storage/vfs"
 	"courier/test/promises/workload"
 )
 
@@ -72,6 +73,8 @@ type memberState struct {
 	image *memberTree
 	// isRebuilding keeps the uplink away from a copy of a tree, which does not say what it once had.
 	isRebuilding bool
+	// beforeMutation, unless nil, is called under the mutex of [archive].
+	beforeMutation func(vfs.Op)
 }
 
 // createGroup does what "courier group add" does, and returns once all members vote. A quarter of the groups start with five.
@@ -130,6 +133,9 @@ func (g *baseGroup) findLeader() *machine {
 		if p := m.process; p != nil && !p.isKilled.Load() && p.contacts.isListening() && p.api.isListening() {
 			return m
 		}
+	}
+	if now := time.Now(); now.After(g.recoveredAt) {
+		g.recoveredAt = now
 	}
 	return nil
 }

@@ -124,6 +124,9 @@ func (p *process) ObserveCommand(index uint64, isCopy bool) {
 
 // observeMemberMutation sees each delivery before the member can replace it. A majority has a file durably before it appears.
 func (m *machine) observeMemberMutation(op vfs.Op, path string) {
+	if m.beforeMutation != nil {
+		m.beforeMutation(op)
+	}
 	if op != vfs.OpWrite {
 		m.recordTreeIfChanged()
 	}
@@ -229,6 +232,9 @@ func (m *machine) recordAppearance(path string, key appearanceKey, inode uint64)
 func (m *machine) takeFile(path string, inode uint64) {
 	if d := m.tree.byInode[inode]; d != nil && !m.isRebuilding {
 		d.isTaken, m.tree.isTaken[d] = true, true
+		if kept := m.trial.group.findCopied(d.key, m.tree.commandIndex); kept != nil && m.tree.isCopy { // See identifyUnchangedFiles.
+			kept.isTaken, m.tree.isTaken[kept] = true, true
+		}
 		m.trial.trace.addEvent("member %s has an uplink", m.memberKey.Name)
 		m.trial.archive.removeFile(m.disk, path)
 	}

@@ -97,6 +97,8 @@ func (l *Layout) getContentDirectory() string { return l.Directory + "/content" 
 
 func (l *Layout) getChangeLogPath() string { return filepath.Join(l.Directory, "changes.log") }
 
+func (l *Layout) getTermPath() string { return filepath.Join(l.Directory, "term") }
+
 // The suffixes of the files in the content directory.
 const (
 	segmentSuffix = ".segment" // the operations of a command

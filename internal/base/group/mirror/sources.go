@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -58,6 +59,26 @@ func (m *Mirror) readMarker(id serial) (sources map[serial]string, isMarked bool
 		sources[content] = d.ReadString()
 	}
 	return sources, true, nil
+}
+
+// ClaimStaging precedes the start of the base, which takes a local file for proof that its committed rename was refused. If
+// another leader may have delivered such a file since this member's last term, discard must durably remove all of them.
+// An error ends the term.
+func (f *FS) ClaimStaging(discard func() error) error {
+	m := f.mirror
+	m.applyMutex.Lock()
+	err := m.finishStep() // No crash repeats a command whose source is local.
+	m.applyMutex.Unlock()
+	ownTerm, _ := vfs.ReadFile(m.fs, m.layout.getTermPath()) // Without it, the files are discarded.
+	if lastTerm := m.getCheckpoint().last.term; err == nil && lastTerm != 0 && string(ownTerm) != strconv.FormatUint(lastTerm, 10) {
+		err = discard()
+	}
+	if err != nil {
+		f.endTerm(err)
+		return err
+	}
+	_ = vfs.WriteFileAtomic(m.fs, m.layout.getTermPath(), strconv.AppendUint(nil, f.term, 10), 0o600) // After an error, the next term discards them.
+	return nil
 }
 
 // ListSources returns the local files that a command of an earlier term may yet deliver, and their directories.
