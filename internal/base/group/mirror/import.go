@@ -42,9 +42,9 @@ type importRun struct {
 	isSupplement      bool
 	// digests is nil while the files of the content areas are not checked.
 	digests digestSet
-	// supplied has the hashName of each name that the first source has in a content area.
+	// supplied has the hashName of each name in a content area that the first source has, or another has sent.
 	supplied  map[uint64]bool
-	heldMutex sync.Mutex
+	heldMutex sync.Mutex // also guards supplied during a supplement
 	held      map[name]receivedFile
 	// listed has the names outside the content areas, if all of them are copied.
 	listed map[name]bool
@@ -225,8 +225,9 @@ func (r *importRun) copyEntries(ctx context.Context, entries *response, isSelect
 		}
 		switch {
 		case !isSelected(e):
-		case e.kind == entryTaken && (r.need == needsEverything || r.wasImported[e.computeKey()] || r.layout.findArea(e.name).HasUniqueNames):
-			// It may have the only copy of that version.
+		case e.kind == entryTaken && (r.wasImported[e.computeKey()] || r.layout.findArea(e.name).HasUniqueNames): // It may have the only copy of that version.
+		case e.kind == entryTaken && r.need == needsEverything:
+			err = r.setOccupantAside(e.name)
 		case e.kind != entryFile:
 			err = r.copyOtherEntry(e)
 		case e.linked != "":
@@ -269,6 +270,20 @@ func (r *importRun) copyOtherEntry(e *entry) (err error) {
 	} else {
 		r.changed.addDirectories(filepath.Dir(r.layout.locate(e.name)))
 		err = r.removeName(e.name)
+	}
+	if isRefusal(err) {
+		return nil
+	}
+	return err
+}
+
+// setOccupantAside is for a file that is probably an older version, which a later link or leader would take for the newest.
+func (r *importRun) setOccupantAside(n name) error {
+	r.placeMutex.Lock()
+	defer r.placeMutex.Unlock()
+	info, err := r.statName(n)
+	if info != nil && info.Mode().IsRegular() {
+		_, err = r.setAside(r.changed, r.layout.locate(n), n)
 	}
 	if isRefusal(err) {
 		return nil

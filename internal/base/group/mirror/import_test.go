@@ -206,3 +206,41 @@ func TestCopyReleasesTheBlobsOfTheCommandsThatItOvertakes(t *testing.T) {
 	m.isIsolated.Store(false)
 	waitUntil(t, "the member has removed the blob", func() bool { return countBlobs() == 0 })
 }
+
+// The first source lacks the newer version, because its uplink has taken that.
+func TestCopiedTreeKeepsNoOlderVersionAtAPath(t *testing.T) {
+	const path = "/work/output/file"
+	w := newWorld(t)
+	requireSuccess(t, deliverFile(w.fs, path, 1, []byte("older")))
+	w.waitUntilCurrent(w.machines...)
+	m := w.machines[2]
+	m.cutPower(nil)
+	requireSuccess(t, mirror.Reset(m.disk, layout, mirror.TreeCopied), deliverFile(w.fs, path, 2, []byte("newer")))
+	w.waitUntilCurrent(w.machines[:2]...)
+	requireSuccess(t, w.machines[0].disk.Remove(path))
+	m.start()
+	w.waitUntilCurrent(m)
+	if content, err := vfs.ReadFile(m.disk, path); string(content) != "newer" {
+		t.Errorf("%s has %q and the error %v, expected the newer version", path, content, err)
+	}
+}
+
+func TestSecondSupplementRepeatsNoFileThatAnUplinkHasTaken(t *testing.T) {
+	const path = "/work/output/file"
+	w := newWorld(t)
+	requireSuccess(t, deliverFile(w.fs, path, 1, []byte("samples")))
+	w.waitUntilCurrent(w.machines...)
+	requireSuccess(t, w.machines[0].disk.Remove(path))
+	added, count := &machine{world: w, id: 4, disk: newDisk(t)}, new(atomic.Int64)
+	added.beforeRequest = func() {
+		if added.disk.Remove(path) == nil {
+			count.Add(1)
+		}
+	}
+	added.start()
+	defer added.cutPower(nil)
+	w.waitUntilCurrent(added)
+	if added.beforeRequest(); count.Load() != 1 {
+		t.Errorf("%s has appeared %d times, expected once", path, count.Load())
+	}
+}

@@ -58,7 +58,9 @@ func (r *importRun) holdUnrecorded(files []receivedFile) (recorded []receivedFil
 			file.entry = earlier.entry
 			fallthrough
 		default:
-			recorded = append(recorded, file)
+			if recorded = append(recorded, file); r.isSupplement {
+				r.supplied[hashName(file.name)] = true
+			}
 		}
 	}
 	return recorded
@@ -94,8 +96,9 @@ func (r *importRun) supplementFrom(ctx context.Context, from group.MemberID, aft
 			}
 			r.heldMutex.Lock()
 			_, isHeld := r.held[e.name]
+			isSupplied := r.supplied[hashName(e.name)]
 			r.heldMutex.Unlock()
-			if !isHeld && (r.supplied[hashName(e.name)] || !r.isTaken(e)) {
+			if !isHeld && (isSupplied || !r.isTaken(e) && !r.isOwnName[e.name]) { // An earlier attempt may have placed an older version.
 				return false
 			}
 			r.loadDigests()

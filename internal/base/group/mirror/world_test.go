@@ -57,6 +57,7 @@ type machine struct {
 	// beforeMutation, unless nil, is read at a start.
 	beforeMutation func(r *run, op vfs.Op, path string)
 	run            atomic.Pointer[run] // nil while the machine is off
+	beforeRequest  func()
 	// isIsolated keeps commands and content from the machine.
 	isIsolated atomic.Bool
 }
@@ -223,6 +224,9 @@ func (b pipeBody) Close() error {
 }
 
 func (m *machine) Request(ctx context.Context, to group.MemberID, request []byte) (io.ReadCloser, error) {
+	if m.beforeRequest != nil {
+		m.beforeRequest()
+	}
 	reader, writer := io.Pipe()
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { writer.CloseWithError(syscall.ECONNRESET) })
