@@ -46,7 +46,8 @@ func (c *checker) isChainWithinTolerance(id *idState) bool {
 	}
 	damagedCount := 0
 	for name := range id.spreadHolders {
-		if c.getNode(name).damageIndex > id.spreadIndex {
+		// A relay lists a piece with a flipped byte until it reads it, so the audit may have counted one.
+		if node := c.getNode(name); node.damageIndex > id.spreadIndex || node.flippedBytes > 0 && node.damageIndex > id.file.path.versions[0].creationIndex {
 			damagedCount++
 		}
 	}
