@@ -81,23 +81,52 @@ The first two of those fixes could not be replayed, because the seeds take anoth
 A mutant whose leader applies its entries before their commit is caught at seed 51, and one whose empty member votes at seed 470 (`test/promises/mutate.py --only group-early-ack --only group-empty-voter`). The first shows as members with different
 files, and the second as a group that never catches up. Both seeds pass without the mutation.
 
-## The sweep at 85e29a8b
+## The sweeps
 
-Of the seeds 3000000 to 3019999, 19,969 passed, nine failed, and 22 did not run after a panic. The seeds replay only at that commit. Four failures are **untraced**: 3015286 (a file with several IDs appeared three times),
-3016299 (a hook got the destination of another growing file), 3018307 (a member lacks a file in `versions/`) and 3018618 (a member lacks one in `growing/`). The other five follow.
+A seed replays only at its commit. Each cause below is from the seed's trace, and each fix of the product has a scripted test that fails without it, except for the sync of 3001742.
 
-| Seed | Wrong | Cause | State |
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| 85e29a8b | 20,000 from 3000000; 22 did not run after a panic | 9 |
+| ebd83c81 | 20,900 from 4000000; a panic ends its batch | 7 |
+| 41bf2386, with the rotating outage | 30,000 from 4100000 | 8 |
+
+### Faults of the group
+
+| Seeds | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
-| 3001742 | the product | A follower delivered an empty file. A power loss kept a segment without its blob, and a second one kept the name of the blob whose fetch it had interrupted. The next start trusted every blob of a segment. | Fixed: a start removes an unmarked segment that lacks a blob, and syncs the directory. The seed passes with the same two power losses. Without that sync it still fails; no unit test covers the sync. |
-| 3005777 | the product | A deadlock. A follower behind the leader's log confirms no entry before it has copied the files. A restarted member supplies them only after a commit in the current term, which needed one of two such followers. | **Open**, see below. |
-| 3005521 | the checker | The uplink of member-1 had taken the file of command 85, so that member may lack its link in `versions/`. Command 168 reverted the path to the same bytes and time, and a copy kept the inode at member-2. `identifyUnchangedFiles` then attributed both of its names to command 168, which no uplink had taken. | **Open.** The checker must identify a delivery by inode and path. |
-| 3009729 | their limits differ | A full disk ended the fetch of a segment after one of its blobs, and a copy overtook the command. That blob expires after 10 minutes or in the next term, and the checker allows 10 s. 124357 may have the same cause. | **Open.** A copy could expire the unused blobs that precede it. |
-| 3012025 | the product | A link in `versions/` appeared twice, with the right bytes. Member-2 made it after its last checkpoint, crashed, and copied. The trace shows a removal during the first export and a placement after it. Probably the first source was member-0, whose uplink had taken the file, so `copyEntries` removed the name as taken, and the supplement fetched it again. | **Open.** `listDelivered` knows only staged deliveries, and no links. |
+| 3001742 | an empty file | A power loss kept a segment without its blob, and a second one kept the name of the blob whose fetch it had interrupted. | A start removes an unmarked segment that lacks a blob, and syncs the directory. |
+| 3005777, 4000555 | no leader | [a deadlock](base-group-live-majority.md) | |
+| 4110063, 4122710 | **a file was delivered twice** | The base takes a staged file for proof that its rename has not happened. A former leader's removal of its staging was neither awaited nor synced. Its successor delivered the same file and died before it had logged that. Only the rotating outage brought the first one back at that moment. | A leader durably empties its staging unless the last command is of its own last term. Trusting every committed intent instead would lose a file whose rename was refused. |
+| 4018627 | Raft panicked | A confirmation that follows its commit produces no output, so the leader's table of matches lagged by up to a tick. An image that started within it was not told what it had lost. | Each flush updates the table. |
+| 4102184, 4125092 | **older bytes under a newer version's name** in one member's `versions/` | A copy onto a copied tree kept the occupant of a path that had changed, because its first source lacked the file. | It sets the occupant aside, so that another member supplies the file. |
+| 3018618 | a removed file stayed in `growing/` | A resumed copy of everything knew no changes. | It removes or replaces what its first attempt has placed, by the source's change log. |
+| 3012025 | a link appeared twice | The first source lacked it, so the copy removed it, and the second supplied it. | A name in `versions/` is never reused, so its occupant stays. |
+| 4126499 | a copied file appeared twice | An uplink took it between two supplements. | The copy remembers what any source has sent. |
+| 4011703 | an older version got a newer time | A copy of everything kept a file with the same bytes, and set its time. | It does so only without other links. |
+| 3009729, 4020795 | a blob stayed for 10 minutes | A copy had overtaken its segment. | A copy expires the earlier blobs. |
 
-The deadlock needs a leader that has restarted, and no majority without a follower that must copy: for example, one member is dead and another returns after 16 to 32 MiB of log.
-A leader whose checkpoint covers every command in its log now supplies its files at once. That does not help 3005777, and a leader that loses its majority under load usually has a later command. It cannot
-tell whether a crash has left a part of that command in its directories, because the commit index is not synced. Two fixes were not tried: a follower that accepts the Raft snapshot before it has the files, and a durable
-bound on the commands that a member may have begun to apply. `TestScenarioRestartedLeaderWithUncommittedCommandSuppliesAMemberBehindItsLog` is expected to fail.
+### Faults that a single base has too
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 3016299 | A renamed growing file was listed with its new path and its old link, between two updates. | The first one clears the link. |
+| 3015286 | A request named a delivery and its duplicate. An acceptance of a restored station, still on a relay, answered the first, and the resend answered the second. | A delivery after the duplicate answers both. |
+| 4004166 | A bundle of seven files needed 164,096 bytes of a base with 163,840, and waited for good. | A bundle is at most half of the base's quota, once the station has heard of that. |
+
+### Faults of the checker
+
+| Seeds | Why it was wrong | Change |
+| --- | --- | --- |
+| 3005521, 3018307, 4108387 | A copy keeps an inode if a later delivery has the same bytes and time. The checker then gave its link in `versions/` to the later one too, or the uplink's removal to the earlier one. | A link keeps its delivery, and a removal counts for both. |
+| 4008606 | A request that fails with its leader's term can still be committed. | It is unknown, as after a crash. |
+| 4013799 | It inferred a bundle's ack from those of its members. A leader can die between the two. The next one needs the pieces again, of which a flipped byte had left 7 of 8, and the station was wiped. | No inference after a new term and a lost station. **The pieces stay on the relay until the operator expires the bundle,** which the station lists as `source-lost`. |
+| 4125419 | The hook of a growing file was due during 57 s without a leader. | That time does not count. |
+| 4127448 | An audit counted a piece whose byte was already flipped. | That holder is damaged, as for a whole file. |
+
+### Mutants
+
+The early ack is caught at seed 81. The empty voter, which seed 470 once caught, survived the first 600 seeds, because a history loses a disk only when all have caught up. `TestScenarioEmptyMemberElectsNobody` catches it at once.
 
 ## What remains
 

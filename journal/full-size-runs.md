@@ -188,7 +188,7 @@ All stations finished within a second of each other, so there is no tail: the ba
 
 A new leader served 1.7 s after the power cut. No file was lost or repeated at the two other members. **`merge-parts` reported one violation in both runs with a cut:** only 852,848 of the 1,001,333 files appeared in the tree of the member that
 returned after 15 s. Its log says that the others had released that content. They keep a tenth of their disks for an absent member, which was 0.8 GB or two seconds of this load, and the harness had taken the files from their trees.
-The promises list that limit, but I did not check it file by file. A run with larger disks would.
+[Local processes confirmed that](base-group-absent-member.md), and the members now keep the content while their disks have room.
 
 # Third series
 

@@ -113,3 +113,21 @@ func TestScenarioFormerLeaderRepeatsNoDeliveryOfItsSuccessor(test *testing.T) {
 		g.ensureLeader()
 	})
 }
+
+// An acked file is on the leader, which stops, and on a member that loses its disk. The third member must not be elected.
+func TestScenarioEmptyMemberElectsNobody(test *testing.T) {
+	runGroupScenario(test, nil, func(t *trial, leader *machine, followers []*machine) {
+		g, station, wiped := t.group, t.stations[0], followers[1]
+		stopMembers(followers[0])
+		station.sendVersion(station.newSource("sent", ""), newIncompressibleContent(1, 1000))
+		t.runContactRound(time.Second)
+		t.runContactRound(time.Second)
+		stopMembers(leader, wiped)
+		wiped.createDisk(false)
+		wiped.tree = newMemberTree()
+		g.startMembers(followers...)
+		if t.passTime(time.Minute); g.findLeader() != nil {
+			t.requireSuccess(fmt.Errorf("a member serves without the acked file: %s", g.describeMembers()))
+		}
+	})
+}
