@@ -28,6 +28,8 @@ type pushPlan struct {
 	authority  *identity.Fleet
 	selectors  []string
 	recipients []*identity.Certificate
+	// isStoredPath has the files that the fleet directory keeps for later nodes. sendSources sets it.
+	isStoredPath map[string]bool
 }
 
 // pushContent is what a [pushPlan] sends.

@@ -61,7 +61,7 @@ func planPush(command *cobra.Command, client *api.Client, selectors []string) (*
 		}
 		fmt.Fprintf(command.ErrOrStderr(), "%s, so it is not a recipient\n", push.GroupRefusal)
 	}
-	return &pushPlan{plan, command, client, authority, selectors, recipients}, nil
+	return &pushPlan{PushPlan: plan, command: command, client: client, authority: authority, selectors: selectors, recipients: recipients}, nil
 }
 
 // findRecipient returns the recipient with name, or nil.

@@ -37,7 +37,7 @@ func listBinaryPlatforms(list *sourceList) (platforms []string) {
 }
 
 // newFilesContent returns a push of list. Unless platform is empty, it omits the binaries of other platforms.
-func newFilesContent(list *sourceList, platform string) pushContent {
+func (p *pushPlan) newFilesContent(list *sourceList, platform string) pushContent {
 	content := pushContent{kind: bundle.KindFiles}
 	var indexes []int
 	for index, source := range list.sources {
@@ -50,6 +50,8 @@ func newFilesContent(list *sourceList, platform string) pushContent {
 		info, err := os.Stat(string(source.SourcePath))
 		content.isDesiredState = content.isDesiredState || binaryPlatform != "" || err == nil && info.Mode()&0o100 != 0
 	}
+	// Later nodes get a correction of their files, but no other file with it, which may be a secret.
+	content.isDesiredState = content.isDesiredState || !slices.ContainsFunc(content.paths, func(path string) bool { return !p.isStoredPath[path] })
 	switch {
 	case platform != "":
 		content.label = "upgrade for " + platform
@@ -76,6 +78,16 @@ func (p *pushPlan) sendSources(list *sourceList, firstNames []string) error {
 			return newUsageError("--first %q is not one of the recipients", name)
 		}
 	}
+	storedPushes, err := getDesiredStore(p.command).ListPushes()
+	if err != nil {
+		return fmt.Errorf("nothing was pushed: %w", err)
+	}
+	p.isStoredPath = map[string]bool{}
+	for _, push := range storedPushes {
+		for _, path := range push.Paths {
+			p.isStoredPath[path] = true
+		}
+	}
 	platforms := listBinaryPlatforms(list)
 	isStaged := len(firstNames) > 0 || len(platforms) > 0 && !p.command.Flags().Changed("first")
 	if isStaged && len(p.recipients) == 1 {
@@ -90,7 +102,7 @@ func (p *pushPlan) sendSources(list *sourceList, firstNames []string) error {
 		firstNames = []string{name}
 	}
 	if !isStaged {
-		return p.sendContent(newFilesContent(list, ""))
+		return p.sendContent(p.newFilesContent(list, ""))
 	}
 	// A node of an unknown platform gets one push for each binary, and would get such a file with each.
 	if index := slices.IndexFunc(list.sources, func(s api.Source) bool { return getBinaryPlatform(s) == "" }); index >= 0 && len(platforms) > 1 {
@@ -165,7 +177,7 @@ func (p *pushPlan) listRolloutNodes(firstNames []string) (nodes []rollout.Node, 
 func (p *pushPlan) sendStages(list *sourceList, stages []*rollout.Stage) (err error) {
 	pushByStage := map[*rollout.Stage]*custody.Push{}
 	for _, stage := range stages {
-		content := newFilesContent(list, stage.Platform)
+		content := p.newFilesContent(list, stage.Platform)
 		content.isDesiredState = content.isDesiredState && !stage.IsTrial
 		if stage.IsTrial && stage.Platform != "" {
 			content.kind = bundle.KindUpgrade

@@ -6,6 +6,8 @@
 
 **Cause.** The fleet directory stores a whole push if any of its files is executable, and no later push without one.
 
-**Open.** No fix was tried. Storing each push that replaces a stored path would also give later nodes its other files, which may be secrets.
+**Fix.** The fleet directory also stores a push all of whose paths it already has.
 
-**Tests.** The case, which is expected to fail.
+**Still open.** A correction that is pushed together with a new file is not stored, because that file may be a secret and a sealed push cannot be divided.
+
+**Tests.** The case, and `upgrade/later_node_misses_correction_beside_new_file`, which is expected to fail.

@@ -144,7 +144,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | --- | --- |
 | `recovery/standing_slash_pattern_cannot_be_cancelled` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
 | `upgrade/disk_sync_keeps_unreachable_peers` | [disk-sync-keeps-unreachable-peers](disk-sync-keeps-unreachable-peers.md) |
-| `upgrade/later_node_gets_superseded_file` | [later-node-gets-superseded-file](later-node-gets-superseded-file.md) |
+| `upgrade/later_node_misses_correction_beside_new_file` | [later-node-gets-superseded-file](later-node-gets-superseded-file.md) |
 | `TestEnrolledFilesWaitForAHeldStage` | [later-node-runs-staged-program-last](later-node-runs-staged-program-last.md) |
 | `TestUnwatchFromAfterARestoreEndsAReplayedWatch` | [restored-station-revives-ended-watch](restored-station-revives-ended-watch.md) |
 | `upgrade/returned_relay_refuses_settings_before_their_program` | [returned-relay-refuses-settings-before-their-program](returned-relay-refuses-settings-before-their-program.md) |
