@@ -1,6 +1,6 @@
 # Simulating 500 stations and their bound
 
-[Gossip in a large fleet](gossip-in-a-large-fleet.md) supersedes the last section.
+[Gossip in a large fleet](gossip-in-a-large-fleet.md) and [a later profile](simulator-memory-and-cpu.md) supersede the last section.
 
 The aim was 10 minutes and 8 GB each for two weeks of the preset `regional`: 14 million files and 336,000 contacts. Release 0.4.0 ran out of 10 GB in both. All
 figures are single runs on a VM with a load of 100 to 200.

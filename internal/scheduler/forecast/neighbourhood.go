@@ -80,3 +80,6 @@ func (m *Model) IsValidFor(peer fleet.NodeID) bool {
 	_, isKnown := m.indexes[peer]
 	return isKnown && (!m.isPartial || m.peer == peer)
 }
+
+// IsPartial reports whether the model has only the neighbourhood of one contact.
+func (m *Model) IsPartial() bool { return m.isPartial }

@@ -132,6 +132,14 @@ func (p *planner) queueByAge(c *cohort) {
 // queueByGain queues c in every class that it qualifies for.
 func (p *planner) queueByGain(c *cohort) {
 	v := &p.valuation
+	if c.priority != manifest.PriorityUrgent {
+		p.queueIfAged(c)
+		if p.unpricedReason == "" && !p.isStation() { // A gain that ignores a holder is too high.
+			if c.offsets = c.offsets.Subtract(c.unmodelled); c.offsets.IsEmpty() {
+				return
+			}
+		}
+	}
 	v.selectCohort(c)
 	whole, complement := p.listOptions(c)
 	gain := v.computeGain(whole)
@@ -161,7 +169,13 @@ func (p *planner) queueByGain(c *cohort) {
 	if reason == reasonFirstCopy { // it pays no price, because the station's disk can fail
 		p.queueCohort(c, scheduler.ClassSpare, reason, gain)
 	}
-	if c.ageHours > agedHours*max(v.stretch, 1)+v.baseReportHours {
+	if c.priority == manifest.PriorityUrgent {
+		p.queueIfAged(c)
+	}
+}
+
+func (p *planner) queueIfAged(c *cohort) {
+	if v := &p.valuation; c.ageHours > agedHours*max(v.stretch, 1)+v.baseReportHours {
 		p.queueCohort(c, scheduler.ClassAged, p.getAgedReason(c), c.ageHours)
 	}
 }

@@ -41,6 +41,8 @@ type cohort struct {
 	demand scheduler.Demand
 	// holderCount is the number of relays besides the peer that have pieces.
 	holderCount int
+	// unmodelled has the files of the chunk of which a relay outside a partial model has pieces.
+	unmodelled offsetSet
 }
 
 // getPrecedence orders cohorts in a queue. It is the age at which a normal file is as pressing.
@@ -137,6 +139,7 @@ type cohortBuilder struct {
 
 	// offerable has this node's files that the peer may have a demand for.
 	offerable  offsetSet
+	unmodelled offsetSet
 	files      *scheduler.ChunkFiles
 	relays     []holderView
 	classes    []fileClass
@@ -241,7 +244,7 @@ func listChunks(s *scheduler.Scheduler, includesOthers bool) []chunkView {
 // loadHolders sets the holdings of the base, the peer and all relays that are not marked as lost.
 func (b *cohortBuilder) loadHolders(chunk chunkView, settled offsetSet) {
 	s := b.contact.Scheduler()
-	b.relays, b.base, b.peer = b.relays[:0], nil, nil
+	b.relays, b.base, b.peer, b.unmodelled = b.relays[:0], nil, nil, offsetSet{}
 	addHolder := func(id fleet.NodeID, holdings *custody.Holdings) {
 		if holdings.Levels()[0].Subtract(settled).IsEmpty() {
 			return
@@ -249,10 +252,14 @@ func (b *cohortBuilder) loadHolders(chunk chunkView, settled offsetSet) {
 		if id == b.contact.Peer().ID {
 			b.peer = holdings
 		}
-		if id == s.BaseID() {
+		switch node, isKnown := b.model.FindNode(id); {
+		case id == s.BaseID():
 			b.base = holdings
-		} else if node, isKnown := b.model.FindNode(id); isKnown && s.Ledger().GetMark(id).State != custody.RelayLost {
+		case s.Ledger().GetMark(id).State == custody.RelayLost:
+		case isKnown:
 			b.relays = append(b.relays, holderView{node, holdings, holdings.Levels()[0]})
+		case b.model.IsPartial():
+			b.unmodelled = b.unmodelled.Union(holdings.Levels()[0])
 		}
 	}
 	for id, holdings := range s.Ledger().IterateHoldings(chunk.id) {
@@ -379,7 +386,7 @@ func (b *cohortBuilder) addGroup(group offsetSet, low, high int) {
 		b.addGroup(group.Intersect(lowerOffsets[middle]), low, middle)
 		b.addGroup(group.Subtract(lowerOffsets[middle]), middle, high)
 	} else if sizeBytes > b.maxBytes/negligibleDivisor || b.offerable.Contains(largest) {
-		b.addCohort(cohort{offsets: group, largest: largest, priority: manifest.PriorityNormal}, sizeBytes)
+		b.addCohort(cohort{offsets: group, largest: largest, priority: manifest.PriorityNormal, unmodelled: b.unmodelled}, sizeBytes)
 	}
 }
 
