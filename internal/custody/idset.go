@@ -165,6 +165,16 @@ func (s IDSet) SelectFiles() IDSet {
 	return groupRanges(ranges)
 }
 
+// CountFiles returns the length of [IDSet.SelectFiles], without a copy of the set.
+func (s IDSet) CountFiles() (count int64) {
+	for r := range s.iterateRanges {
+		if r.first.IsFile() {
+			count += int64(min(r.lastSequence, manifest.FirstPartSequence-1)-r.first.Sequence) + 1
+		}
+	}
+	return count
+}
+
 // ListStations returns the stations that have an ID in s, in ascending order.
 func (s IDSet) ListStations() (stations []fleet.NodeID) {
 	for _, ranges := range s.stations {

@@ -72,3 +72,11 @@ func FuzzReadIDSet(f *testing.F) {
 		}
 	})
 }
+
+func TestCountFilesOmitsPartsAndBundles(t *testing.T) {
+	ids := NewIDRange(manifest.FileID{Station: 1, Sequence: manifest.FirstPartSequence - 2}, 5).
+		Union(NewIDSet(manifest.FileID{Station: 1, Sequence: manifest.FirstBundleSequence}, manifest.FileID{Station: 2}))
+	if count := ids.CountFiles(); count != 3 || count != ids.SelectFiles().Len() {
+		t.Errorf("CountFiles() = %d, and SelectFiles() has %d IDs, expected 3", count, ids.SelectFiles().Len())
+	}
+}

@@ -19,7 +19,7 @@ func GetStoreStatus(service Service) api.Status {
 		UsedBytes: usage.UsedBytes, QuotaBytes: usage.QuotaBytes, IsLimitedByDisk: usage.QuotaBytes < int64(c.Config.Quota),
 	}
 	c.Node.WithState(func(state *node.State) {
-		status.Time, status.DeliveredFiles = state.Now().UTC(), int(state.Ledger.Delivered().SelectFiles().Len())
+		status.Time, status.DeliveredFiles = state.Now().UTC(), int(state.Ledger.Delivered().CountFiles())
 		if state.ShortContactCount >= minShortContactCount {
 			status.AddWarning("contacts_too_short", "the last %d contacts each ended before one block of data had arrived; "+
 				"make them longer or the link faster", state.ShortContactCount)

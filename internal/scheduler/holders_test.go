@@ -1,9 +1,11 @@
 package scheduler_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 func TestSimultaneousContactsSendDifferentFiles(t *testing.T) {
@@ -63,5 +65,37 @@ func TestHoldersOfDeliveredPiecesDoNotDelayTheRest(t *testing.T) {
 	f.acceptFile(1, manifest.PriorityNormal)
 	if transfer, _ := f.openLink(f.station, f.addKnownRelay()).sending.PlanTransfer(f.now); transfer.Header.ID != older.ID {
 		t.Errorf("the first offer is %s, expected the rest of the older file %s", transfer.Header.ID, older.ID)
+	}
+}
+
+// TestHoldersWithUnrelatedFilesKeepNoneFromTheCarrier has more sets of holders than a plan has exact cohorts.
+func TestHoldersWithUnrelatedFilesKeepNoneFromTheCarrier(t *testing.T) {
+	const fileCount, holderCount = 12_000, 16
+	f := newTestFleet(t, "utility")
+	carrier, feeder, random := f.addKnownRelay(), f.addRelay(), rand.New(rand.NewPCG(1, 0))
+	f.runContact(feeder, carrier, unlimited)
+	f.now += 6 * hour
+	headers := make([]manifest.Header, fileCount)
+	for index := range headers {
+		headers[index] = f.acceptFile(1, manifest.PriorityNormal)
+		feeder.AddPieces(headers[index], piece.NewIndexSet(0))
+	}
+	for range holderCount {
+		holder := f.addRelay()
+		for _, header := range headers {
+			if random.IntN(2) == 0 {
+				holder.AddPieces(header, piece.NewIndexSet(1))
+			}
+		}
+		f.openLink(feeder, holder).endContact()
+	}
+	f.runContact(feeder, carrier, 0) // A cut shows that the link has no idle time.
+	f.now += hour
+	l, offeredCount := f.openLink(feeder, carrier), 0
+	for _, ok := l.sending.PlanTransfer(f.now); ok; _, ok = l.sending.PlanTransfer(f.now) {
+		offeredCount++
+	}
+	if offeredCount != fileCount {
+		t.Errorf("the feeder offers %d files, expected %d", offeredCount, fileCount)
 	}
 }

@@ -81,9 +81,12 @@ type snapshot struct {
 	cohorts        []cohort
 	hasNewestFirst bool
 
-	sorted  []*cohort
-	members []member
-	groups  []offsetSet
+	sorted []*cohort
+	// members is the current one of memberBlocks, of which usedBlockCount are in use.
+	members        []member
+	memberBlocks   [][]member
+	usedBlockCount int
+	groups         []offsetSet
 }
 
 // snapshotPool lets the next plan reuse the memory of a snapshot, also on another node of a simulation.
@@ -99,6 +102,10 @@ const (
 	negligibleDivisor = 16
 	// Beyond maxSnapshotCohorts, chunks outside the inventory are left out: a relay can invent them.
 	maxSnapshotCohorts = 1 << 15
+	// Beyond maxExactCohorts, a chunk is not split by each holder. Holders with unrelated subsets would make a cohort, of up to 3 kB, of every file.
+	maxExactCohorts = 1 << 13
+	// memberBlockCount is the number of members that are allocated together.
+	memberBlockCount = 1 << 10
 	// A time of acceptance is wrong if it is over maxSkewHours ahead. Ages stop at maxAgeHours, so that one
 	// which is decades behind does not exhaust the precision of costs.
 	maxSkewHours = 24
@@ -150,7 +157,7 @@ type cohortBuilder struct {
 // groupFiles replaces the snapshot with the view of contact c, in which unconfirmed transfers count as
 // stored. A cohort of several files has at most maxBytes.
 func (s *snapshot) groupFiles(c *scheduler.Contact, model *forecast.Model, maxBytes float32) {
-	s.cohorts, s.members = s.cohorts[:0], s.members[:0]
+	s.cohorts, s.members, s.usedBlockCount = s.cohorts[:0], nil, 0
 	builder := cohortBuilder{snapshot: s, contact: c, model: model, maxBytes: maxBytes}
 	for _, chunk := range listChunks(c.Scheduler(), !c.Scheduler().IsGateway()) {
 		if chunk.files != nil || len(s.cohorts) < maxSnapshotCohorts {
@@ -159,6 +166,18 @@ func (s *snapshot) groupFiles(c *scheduler.Contact, model *forecast.Model, maxBy
 	}
 	s.replaceFutureAges()
 	s.applyBacklogOrders()
+}
+
+// reserveMembers makes room for count elements in s.members. Cohorts refer to the earlier ones, so append would keep each copy alive.
+func (s *snapshot) reserveMembers(count int) {
+	if cap(s.members)-len(s.members) >= count {
+		return
+	}
+	if s.usedBlockCount == len(s.memberBlocks) {
+		s.memberBlocks = append(s.memberBlocks, make([]member, 0, memberBlockCount))
+	}
+	s.members = s.memberBlocks[s.usedBlockCount]
+	s.usedBlockCount++
 }
 
 func (s *snapshot) listCohorts() []*cohort {
@@ -315,9 +334,7 @@ func (b *cohortBuilder) addChunk(chunk chunkView) {
 	}
 	b.splitGroups(ledger.Expedited().SelectChunk(chunk.id))
 	b.splitByLevels(b.base, unsettled)
-	for _, relay := range b.relays {
-		b.splitByLevels(relay.holdings, unsettled)
-	}
+	b.splitByRelays(unsettled)
 	for _, group := range b.groups {
 		b.addGroup(group, 0, custody.ChunkSize)
 	}
@@ -332,6 +349,21 @@ func (b *cohortBuilder) ensureClass(f *scheduler.File) *fileClass {
 	}
 	b.classes = append(b.classes, fileClass{priority: f.Priority, lossTolerance: f.LossTolerance, acceptedDay: day})
 	return &b.classes[len(b.classes)-1]
+}
+
+// splitByRelays separates the files with different holders. Beyond maxExactCohorts it examines only the pieces of this node and
+// of the peer, and whether a third relay has a file complete. Later plans reach further, because they omit what the peer has got.
+func (b *cohortBuilder) splitByRelays(unsettled offsetSet) {
+	isCoarse := len(b.cohorts) >= maxExactCohorts
+	var complete offsetSet
+	for _, relay := range b.relays {
+		if !isCoarse || relay.holdings == b.peer || b.model.Nodes[relay.index].ID == b.contact.Scheduler().Config().Self {
+			b.splitByLevels(relay.holdings, unsettled)
+		} else {
+			complete = complete.Union(relay.holdings.Levels()[custody.LevelCount-1])
+		}
+	}
+	b.splitGroups(complete)
 }
 
 func (b *cohortBuilder) splitByLevels(holdings *custody.Holdings, unsettled offsetSet) {
@@ -396,6 +428,7 @@ func (b *cohortBuilder) addCohort(c cohort, sizeBytes float32) {
 	c.missingBytes = sizeBytes * float32(c.missingCount) / float32(max(outline.K, 1))
 	c.ageHours = min(convertToHours(b.contact.Now()-outline.AcceptedAt()), maxAgeHours)
 
+	b.reserveMembers(len(b.relays) + 1)
 	firstMember := len(b.members)
 	for i := range b.relays {
 		relay := &b.relays[i]
