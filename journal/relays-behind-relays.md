@@ -21,6 +21,8 @@ that serves another station, and a reassigned vehicle brought no ack. They have 
 | `byte_p50`; `byte_p99` | 15,877; 64,543 s | 15,885; 64,484 s |
 | the simulator's CPU s; peak RSS | 497; 4.7 GB | 636; 4.4 GB |
 
+On three seeds each of `shared` and `gateways`, `byte_p99` changed by -2.4 to +1.0%, and `govan` was identical.
+
 A contact thus has 17 kB more when there is news. A repeated one compares eight digests instead of one.
 
 ## Options that lost

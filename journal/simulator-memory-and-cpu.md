@@ -38,7 +38,7 @@ The aim is out of reach for a simulator that runs the daemon's planner and gossi
 | Inventory and simulated store keep only the files of a chunk that they have, about 25 of 256. A file takes 80 bytes instead of 128. | live heap at hour 15: 1,100 to 610 MB | identical |
 | Holders are changed in place and point to their holdings. Plans and comparisons reuse their buffers. Acks remove files by chunk. | half of the garbage; with the row above 9% of the CPU | identical |
 | Simulated ledgers share equal unions of acks. | those take 23 MB instead of 225, although each relay [now has all](relays-behind-relays.md) | identical |
-| The collector's target is 40%, and a sample uses all cores. | peak RSS of 70 stations: 624 to 476 MB, for about 20% more CPU, mostly on idle cores | identical |
+| The collector's target is 40% from a million files on, and a sample uses all cores. | peak RSS of 70 stations: 624 to 476 MB, for about 20% more CPU, mostly on idle cores | identical |
 | A relay does not value a file that a relay outside its model holds. | 8% of the CPU | see below |
 
 "Identical" was checked by all counters at hour 18 of a fleet of 70 stations. A `corrupt` fault now draws from the files in the order of their IDs, and a restart adds them in that order.
@@ -57,6 +57,7 @@ A quarter of `regional`, with one day of files and the new seeds 71 to 73, on on
 ## What lost
 
 - **A least gain for backups** (the last row above; one line, not committed). It removes 42% of the copies between relays but only 20% of the CPU, and costs 7% of the median in two fleets. These fleets' tail is the night, so they cannot show what it costs under losses.
+- **A pool of the simulator's transfers** (41bf2386) leaked. An ended link's queue pointed to reused transfers, and those to later links, so `shared` took 880 MB instead of 176. Only a run of several days showed that.
 - **Huge pages** saved 8%. They still need a ballast that depends on the allocator.
 - I expected half of the CPU from the layout of the records. The profile stayed as flat as it was.
 

@@ -12,8 +12,8 @@ import (
 	"courier/internal/scheduler/policy"
 )
 
-// simulateGCPercent trades little time for memory, because one run leaves cores to the collector.
-const simulateGCPercent = 40
+// From largeFileCount files on, largeGCPercent saves a quarter of the memory for a fifth more CPU, mostly on idle cores.
+const largeFileCount, largeGCPercent = 1_000_000, 40
 
 func newSimulateCommand() *cobra.Command {
 	var flags simulationFlags
@@ -36,10 +36,14 @@ Exit codes: 0 finished, 1 failure or a violated promise, 2 invalid usage.`,
 			if err := compare.CheckPolicy(policyName); err != nil {
 				return usageError{err}
 			}
-			defer debug.SetGCPercent(debug.SetGCPercent(simulateGCPercent))
+			gcPercent := debug.SetGCPercent(largeGCPercent)
+			defer debug.SetGCPercent(gcPercent)
 			s, err := flags.loadScenario(newDirectorySource(arguments[0]))
 			if err != nil {
 				return err
+			}
+			if len(s.Files) < largeFileCount {
+				debug.SetGCPercent(gcPercent)
 			}
 			outcome, err := flags.buildRunner().EvaluatePolicy(command.Context(), s, policyName)
 			if err != nil {

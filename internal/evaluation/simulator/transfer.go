@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"slices"
-	"sync"
 
 	"courier/internal/fleet"
 	"courier/internal/format/piece"
@@ -25,8 +24,6 @@ type transfer struct {
 	// slowdown is the factor by which the devices of the ends prolong the transfer.
 	slowdown float64
 }
-
-var transferPool = sync.Pool{New: func() any { return new(transfer) }}
 
 // fillQueue plans and admits transfers, from the end with the higher rank first, until the link is
 // busy up to untilSeconds.
@@ -72,8 +69,7 @@ func (l *link) selectSender() *endpoint {
 // queueTransfer has the receiver answer offer, and reserves link time for what it admits.
 func (l *link) queueTransfer(sender *endpoint, offer scheduler.Transfer) {
 	f, receiver := sender.nextFile, sender.peer
-	t := transferPool.Get().(*transfer)
-	*t = transfer{link: l, sender: sender, file: f, offer: offer, slowdown: 1, resumed: receiver.store.listResumable(f)}
+	t := &transfer{link: l, sender: sender, file: f, offer: offer, slowdown: 1, resumed: receiver.store.listResumable(f)}
 	resumable := piece.CollectIndexes(t.resumed)
 	t.admitted = receiver.contact.Admit(scheduler.Offer{
 		Header: f.header, Indexes: offer.Indexes, Count: offer.Count, ManifestBytes: scheduler.TypicalManifestBytes,
@@ -211,12 +207,11 @@ func (t *transfer) countBytes(controlBytes, payloadBytes int64) {
 	t.sender.recordPayload(t, payloadBytes)
 }
 
-// confirm ends the transfer at both ends, after the receiver's holdings have reached the sender. t is then invalid.
+// confirm ends the transfer at both ends, after the receiver's holdings have reached the sender.
 func (t *transfer) confirm() {
 	t.sender.peer.contact.Release(t.file.header, t.admitted)
 	t.sender.contact.FinishTransfer(t.offer, t.admitted)
 	if t.sender.role == fleet.RoleStation {
 		t.sender.checkProtection(t.file)
 	}
-	transferPool.Put(t)
 }
