@@ -176,7 +176,7 @@ MUTATIONS = {
     # And these the safeguards for the second copy and for the desired state.
     "no-kept-copy": Mutation("station/store", "c.versions = append(c.versions, src)", "if true { continue }", "P4 an unarchived file", "base-disk-loss"),
     "kept-copy-dropped-with-space": Mutation(
-        "station/store", "s.reservedBytes - s.options.QuotaBytes\n", "s.reservedBytes\n", "P4 the station keeps", "hook-failure"),
+        "station/store", "s.quotaExemptBytes - s.options.QuotaBytes\n", "s.quotaExemptBytes\n", "P4 the station keeps", "hook-failure"),
     "missing-file-archived": Mutation(
         "base/store/upload", "recordResult(entry, !notification.IsMissing)", "recordResult(entry, true)", "P4 an unarchived file",
         scenario="RecoverFetchesASupersededVersion"),
