@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"courier/internal/base/store/idfile"
 	"courier/internal/base/store/upload"
@@ -23,4 +24,18 @@ func TestArchivalIsSavedBeforeItIsReported(t *testing.T) {
 	if saved := <-savedSets; !saved.Contains(f.ID) {
 		t.Errorf("the saved set is %v at the first report, expected %s in it", saved, f.ID)
 	}
+}
+
+func TestArchivedFileIsNotUploadedAgainAfterACrashBetweenTheTwoSaves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, f, runCount := newMemoryFixture(t), newSource(1, "a", 10), 0
+		x.interruptHook(f, x.fs.Remove)
+		x.closeStore()
+		requireSuccess(t, idfile.Locate(x.fs, upload.ArchivedFileName, "/delivery-log").SaveIDs(collectIDs(f)))
+		x.restartStore(setHook(func(upload.Notification) error { runCount++; return nil }))
+		synctest.Wait()
+		if copies, _ := x.fs.ReadDir("/uploading"); runCount > 0 || len(copies) > 0 {
+			t.Errorf("the hook ran %d times and left %d upload copies, expected neither", runCount, len(copies))
+		}
+	})
 }

@@ -55,6 +55,9 @@ func (n *Notifier) loadUploadCopies() error {
 		if err != nil {
 			continue
 		}
+		if !n.notified.Contains(id) && n.archival.archived.Contains(id) { // A crash has separated the two saves of its result.
+			n.notified, n.isSaved = n.notified.Union(custody.NewIDSet(id)), false
+		}
 		if n.notified.Contains(id) || n.isUploadCopyAbsent(id) || !n.deliveries.ListDelivered().Contains(id) {
 			n.copies.obsolete = n.copies.obsolete.Union(custody.NewIDSet(id))
 			continue
