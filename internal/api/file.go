@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/display"
 	"courier/internal/storage/history"
@@ -154,6 +155,10 @@ type FileQuery struct {
 	OmitsHistory bool `json:"omits_history,omitempty"`
 	// SkipsVersionLookup is faster, but a superseded file's Reason and Destination are then those of a current one.
 	SkipsVersionLookup bool `json:"-"`
+	// HasExpiry lets the node omit the files of its history that were never expired.
+	HasExpiry bool `json:"-"`
+	// IDs, unless nil, lets the base omit the other files.
+	IDs *custody.IDSet `json:"-"`
 	// Grouping is for a query that selects all pending files of a station, in any order.
 	Grouping Grouping `json:"-"`
 	// CountsOn, unless zero, lets the node omit the undelivered files for which [File.CountsOnOtherDay] is false.

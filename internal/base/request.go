@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"courier/internal/api"
@@ -81,7 +82,11 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 	}
 	selectsOpenRequests := request.Action == api.RequestList || request.Action == api.RequestCancel
 	selectedIDs := slices.Sorted(slices.Values(request.IDs))
-	err = s.ListFiles(ctx, request.FileQuery, func(file api.File) error {
+	query := request.FileQuery
+	if selectsOpenRequests { // A request names the replacement of a file, and a listing the file.
+		query.IDs = new(expedited.Union(resendRequested).Union(custody.NewIDSet(slices.Collect(maps.Keys(replacements))...)))
+	}
+	err = s.ListFiles(ctx, query, func(file api.File) error {
 		if _, isSelected := slices.BinarySearch(selectedIDs, file.ID); len(selectedIDs) > 0 && !isSelected {
 			return nil
 		}

@@ -92,6 +92,9 @@ func (s *Service) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result))
 
 // omitUnselectedRuns keeps a listing from opening the records in which no file has the state, the reason or the stall of query.
 func (s *Service) omitUnselectedRuns(ctx context.Context, l *undeliveredList, query api.FileQuery) error {
+	if query.IDs != nil {
+		l.omitted = l.omitted.Union(l.view.CollectOrdinaryIDs().Subtract(*query.IDs))
+	}
 	if !query.CountsOn.IsZero() {
 		l.omitOtherDays(query.CountsOn)
 	}

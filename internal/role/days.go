@@ -168,11 +168,11 @@ func (t *dayTable) addDelivered(ctx context.Context, service Service, query api.
 
 // addDayTotals is addDelivered for a query without a filter, for which the history's totals replace a scan.
 func (t *dayTable) addDayTotals(ctx context.Context, service Service, stationName string) error {
-	daysWithExpiries := listDaysWithExpiries(service)
 	var day *api.Day
-	station, dayNumber := fleet.ComputeNodeID(stationName), 0
+	station, dayNumber, hasExpiry := fleet.ComputeNodeID(stationName), 0, false
 	for _, total := range service.ListDayTotals() {
-		if stationName != "" && total.Station != station || slices.Contains(daysWithExpiries, total.GetStart()) {
+		hasExpiry = hasExpiry || total.Outcome == history.Expired
+		if stationName != "" && total.Station != station || total.Outcome == history.Expired {
 			continue
 		}
 		if day == nil || total.Day != dayNumber {
@@ -182,14 +182,8 @@ func (t *dayTable) addDayTotals(ctx context.Context, service Service, stationNam
 		day.DeliveredFiles += total.FileCount
 		day.DeliveredBytes += total.SizeBytes
 	}
-	// A delivery can overtake an expiry, which only the file list shows.
-	for _, start := range daysWithExpiries {
-		if err := t.addDelivered(ctx, service, api.FileQuery{Station: stationName, Since: start, Until: start.AddDate(0, 0, 1)}); err != nil {
-			return err
-		}
-	}
-	// A restored base knows deliveries that its history lacks.
-	return t.addDelivered(ctx, service, api.FileQuery{Station: stationName, State: fleet.FileDelivered, OmitsHistory: true})
+	// A delivery can overtake an expiry, which only the file list shows. A restored base knows deliveries that its history lacks.
+	return t.addDelivered(ctx, service, api.FileQuery{Station: stationName, State: fleet.FileDelivered, HasExpiry: true, OmitsHistory: !hasExpiry})
 }
 
 // listDates returns every date from t.start to now, and the others that have files, in ascending order. Of

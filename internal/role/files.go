@@ -92,7 +92,8 @@ func ParseFileQuery(query api.FileQuery) (history.Filter, error) {
 	}
 	filter := history.Filter{
 		Pattern: pattern, Since: query.Since, Until: query.Until, IsNewestFirst: query.IsNewestFirst, SkipsVersionLookup: query.SkipsVersionLookup,
-		IsMarker: query.IsMarker, Cursor: query.Cursor,
+		IsMarker: query.IsMarker, Cursor: query.Cursor, IDs: query.IDs,
+		IsExpired: query.HasExpiry || query.State == fleet.FileExpired || query.ReasonCode == api.ReasonExpired,
 	}
 	if query.Station != "" {
 		filter.Station = fleet.ComputeNodeID(query.Station)

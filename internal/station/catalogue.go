@@ -243,7 +243,7 @@ func (s *Service) listExpiredEntries(ctx context.Context) (entries []catalogue.E
 	expired := idsByDate{}
 	resendIDs := map[manifest.FileID]manifest.FileID{}
 	s.publisher.exceptions.resendsOfExpired = resendIDs
-	err := s.store.ListSettled(ctx, func(file *store.File) error {
+	err := s.store.ListExpired(ctx, func(file *store.File) error {
 		if file.State == fleet.FileExpired {
 			if resendID, isResent := s.store.FindResend(file.ID); isResent {
 				resendIDs[file.ID] = resendID

@@ -15,17 +15,12 @@ func (s *Station) noteUnpublishedExpiry(entry *history.Entry) {
 	}
 }
 
-// LoadUnpublishedExpiries makes [Station.ListOvertakenDeferrals] cover the earlier runs. It may read the whole history.
+// LoadUnpublishedExpiries makes [Station.ListOvertakenDeferrals] cover the earlier runs. It reads the days of the history that have expiries.
 func (s *Station) LoadUnpublishedExpiries(ctx context.Context) {
-	if s.history.GetTotal(history.Expired).FileCount == 0 {
-		return
-	}
-	_ = s.history.Scan(ctx, history.Filter{SkipsVersionLookup: true}, func(entry *history.Entry) error { // Maintain reports damage.
-		if entry.Outcome == history.Expired {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.noteUnpublishedExpiry(entry)
-		}
+	_ = s.history.Scan(ctx, expiryFilter, func(entry *history.Entry) error { // Maintain reports damage.
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.noteUnpublishedExpiry(entry)
 		return nil
 	})
 }

@@ -8,9 +8,12 @@ import (
 	"courier/internal/storage/history"
 )
 
-// ListSettled visits every settled file. It holds no lock during visit, and stops at visit's first error.
-func (s *Station) ListSettled(ctx context.Context, visit func(*File) error) error {
-	return s.history.Scan(ctx, history.Filter{SkipsVersionLookup: true}, func(entry *history.Entry) error { return visit(s.describeSettled(entry)) })
+var expiryFilter = history.Filter{IsExpired: true, SkipsVersionLookup: true}
+
+// ListExpired visits the files that were expired, of which some may have been delivered nevertheless.
+// It holds no lock during visit, and stops at visit's first error.
+func (s *Station) ListExpired(ctx context.Context, visit func(*File) error) error {
+	return s.history.Scan(ctx, expiryFilter, func(entry *history.Entry) error { return visit(s.describeSettled(entry)) })
 }
 
 // ListExpiredExcept returns the expired files that known lacks. It does no I/O if known has the whole history.
@@ -18,8 +21,8 @@ func (s *Station) ListExpiredExcept(known custody.IDSet) (ids []manifest.FileID,
 	if s.history.GetTotal(history.Expired).FileCount == 0 || s.history.CollectIDs().Subtract(known).IsEmpty() {
 		return nil, nil
 	}
-	err = s.history.Scan(context.Background(), history.Filter{SkipsVersionLookup: true}, func(entry *history.Entry) error {
-		if entry.Outcome == history.Expired && !known.Contains(entry.ID) {
+	err = s.history.Scan(context.Background(), expiryFilter, func(entry *history.Entry) error {
+		if !known.Contains(entry.ID) {
 			ids = append(ids, entry.ID)
 		}
 		return nil

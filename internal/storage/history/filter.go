@@ -3,6 +3,7 @@ package history
 import (
 	"time"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 )
@@ -19,6 +20,12 @@ type Filter struct {
 	SkipsVersionLookup bool
 	// IsMarker makes a scan omit the entries without an [Entry.DataSet].
 	IsMarker bool
+	// IsExpired makes a scan omit the entries that are not [Expired].
+	IsExpired bool
+	// IDs, unless nil, makes a scan omit the entries of other files.
+	IDs *custody.IDSet
+	// OmitsSoleVersions lets a scan omit the entries that are the only one of their path.
+	OmitsSoleVersions bool
 	// Cursor, unless nil, lets one scan continue where another has ended.
 	Cursor *Cursor
 }
@@ -48,7 +55,12 @@ func (c *Cursor) EndsSearch(fileCount int) bool {
 
 // Matches reports whether f selects a file.
 func (f *Filter) Matches(id manifest.FileID, acceptedAt fleet.Time, path string) bool {
-	return f.matchesHeader(id, acceptedAt) && f.Pattern.matchesFile(id, path)
+	return f.matchesHeader(id, acceptedAt) && (!f.Pattern.hasGlob() || f.Pattern.mayMatch(id.Station, []byte(path))) && f.Pattern.matchesFile(id, path)
+}
+
+// matchesEntry tests the fields that only a scan applies, and [Filter.Matches] does not.
+func (f *Filter) matchesEntry(entry *Entry) bool {
+	return (!f.IsMarker || entry.DataSet != "") && (!f.IsExpired || entry.Outcome == Expired) && (f.IDs == nil || f.IDs.Contains(entry.ID))
 }
 
 func (f *Filter) matchesHeader(id manifest.FileID, acceptedAt fleet.Time) bool {

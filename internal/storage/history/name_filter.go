@@ -20,6 +20,8 @@ const (
 	nameBlockCount = 32
 	nameBlockBytes = 512
 	nameBitCount   = 8
+	// maxProbedNameCount bounds the cost of a pattern with many slashes.
+	maxProbedNameCount = 16
 )
 
 type nameFilter [nameBlockCount][nameBlockBytes]byte
@@ -92,33 +94,70 @@ func writeNameFilters(tx *database.Tx, firstSegment int, filters []*nameFilter) 
 	}
 }
 
-// listRequiredNames returns names of which each path that p matches has one, or nil if p allows no such statement.
-func (p *Pattern) listRequiredNames() (names []string) {
+// listRequiredNames returns lists of names. Each path that p matches has all names of one list. The result is nil if p
+// allows no such statement.
+func (p *Pattern) listRequiredNames() (alternatives [][]string) {
 	for _, m := range p.matchers {
-		if m.glob != "" || m.scope > scopePath {
+		if m.scope > scopePath {
 			return nil
 		}
-		names = append(names, m.text[strings.LastIndexByte(m.text, '/')+1:])
+		if alternatives = append(alternatives, strings.Split(m.text, "/")); m.glob != "" {
+			names := listLiteralNames(m.text)
+			if len(names) == 0 {
+				return nil
+			}
+			alternatives = append(alternatives, names)
+		}
 	}
-	return slices.Compact(names)
+	return alternatives
+}
+
+// listLiteralNames returns the names of a valid glob that have no wildcard and precede its first brace, without their escapes.
+func listLiteralNames(glob string) (names []string) {
+	name, isLiteral := "", true
+	for glob += "/"; glob != "" && glob[0] != '{'; {
+		token := globToken.FindString(glob)
+		glob = glob[len(token):]
+		if character := strings.TrimPrefix(token, `\`); character != "/" {
+			name, isLiteral = name+character, isLiteral && !strings.Contains("*?[", token[:1])
+			continue
+		}
+		if isLiteral && name != "" {
+			names = append(names, name)
+		}
+		name, isLiteral = "", true
+	}
+	return names
 }
 
 // omitSegments returns segments without those whose filters rule pattern out. After an error it omits none.
 func (t *table) omitSegments(segments []offsetRange, pattern *Pattern) []offsetRange {
-	names, missCounts := pattern.listRequiredNames(), map[int]int{}
-	if len(names) == 0 || len(segments) < 2 {
+	alternatives := pattern.listRequiredNames()
+	if len(alternatives) == 0 || len(segments) < 2 {
 		return segments
 	}
-	err := t.transact(func(tx *database.Tx) error {
-		for _, name := range names {
-			n := hashName([]byte(name))
+	segmentsLacking := map[string]map[int]bool{}
+	for _, name := range slices.Backward(slices.Concat(alternatives...)) { // The last name of a path is the rarest.
+		if segmentsLacking[name] != nil || len(segmentsLacking) == maxProbedNameCount {
+			continue
+		}
+		n, isLacking := hashName([]byte(name)), map[int]bool{}
+		err := t.transact(func(tx *database.Tx) error {
 			for row := range tx.Query("SELECT segment, bits FROM names WHERE block = ? AND segment BETWEEN ? AND ?", n.block, segments[0].number, segments[len(segments)-1].number) {
 				if block := row.GetBytes(1); len(block) == nameBlockBytes && !n.areSetIn(block) {
-					missCounts[int(row.GetInt(0))]++
+					isLacking[int(row.GetInt(0))] = true
 				}
 			}
+			return nil
+		})
+		if err != nil {
+			return segments
 		}
-		return nil
+		segmentsLacking[name] = isLacking
+	}
+	return slices.DeleteFunc(segments, func(s offsetRange) bool {
+		return !slices.ContainsFunc(alternatives, func(names []string) bool {
+			return !slices.ContainsFunc(names, func(name string) bool { return segmentsLacking[name][s.number] })
+		})
 	})
-	return slices.DeleteFunc(segments, func(s offsetRange) bool { return err == nil && missCounts[s.number] == len(names) })
 }

@@ -50,7 +50,8 @@ func TestScanForANameReadsOnlyItsSegments(t *testing.T) {
 	}
 	for _, phase := range []string{"after the updates", "after a restart", "after a rebuild"} {
 		fullCount := scanPattern("caf*-77")
-		for _, text := range []string{"absent", "caf\u00e9-0", "cafe\u0301-16383", "caf\u00e9-16384", "caf\u00e9-49156", "day-3", "/day-1/", "day-4/caf\u00e9-40000"} {
+		for _, text := range []string{"absent", "caf\u00e9-0", "cafe\u0301-16383", "caf\u00e9-16384", "caf\u00e9-49156", "day-3", "/day-1/", "day-4/caf\u00e9-40000",
+			"day-2/caf*-1700?", "*/caf\u00e9-9000", "caf\u00e9\\-5"} {
 			if count := scanPattern(text); count > fullCount/2 {
 				t.Errorf("%s: %q took %d reads, expected at most half of the %d of a glob", phase, text, count, fullCount)
 			}

@@ -165,6 +165,8 @@ func maskInvalidBytes(text string) string {
 	return masked.String()
 }
 
+func (p *Pattern) hasGlob() bool { return len(p.matchers) > 0 && p.matchers[0].glob != "" }
+
 // mayMatch is true for every file that p matches, and false for nearly all others. It is many times
 // faster than matchesFile.
 func (p *Pattern) mayMatch(station fleet.NodeID, path []byte) bool {

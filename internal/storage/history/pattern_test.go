@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/text/unicode/norm"
+
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 )
@@ -22,9 +24,16 @@ func checkMatch(t *testing.T, pattern Pattern, path string) bool {
 	if filter.Add(AppendPathProbe(nil, path)); isMatch && !filter.PassesAny(pattern.ListProbes(id.Station)) {
 		t.Fatalf("the probes of %q reject the matching path %q", pattern.matchers[0].text, path)
 	}
+	names := strings.Split(norm.NFC.String(path), "/")
+	hasNames := func(required []string) bool {
+		return !slices.ContainsFunc(required, func(name string) bool { return !slices.Contains(names, name) })
+	}
+	if required := pattern.listRequiredNames(); isMatch && required != nil && !slices.ContainsFunc(required, hasNames) {
+		t.Fatalf("the names %q of %q reject the matching path %q", required, pattern.matchers[0].text, path)
+	}
 	paths, texts := pattern.ListLiterals(id.Station)
-	isBelow := paths == nil || slices.ContainsFunc(paths, func(ancestor string) bool { return strings.HasPrefix(path+"/", ancestor+"/") })
-	if isMatch && (!isBelow || texts != nil && !slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(path, text) })) {
+	isInRange := paths == nil || slices.ContainsFunc(paths, func(r PathRange) bool { return r.First <= path && path < r.End })
+	if isMatch && (!isInRange || texts != nil && !slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(path, text) })) {
 		t.Fatalf("the literals %q and %q of %q reject the matching path %q", paths, texts, pattern.matchers[0].text, path)
 	}
 	return isMatch
@@ -89,8 +98,9 @@ func TestAlternativesShareAPrefilterWhileItsStateHasBits(t *testing.T) {
 }
 
 func checkPrefilter(t *testing.T, text, path string) {
-	pattern, _ := ParseSearch(text) // An invalid text has no matchers.
-	for _, matcher := range pattern.matchers {
+	search, _ := ParseSearch(text) // An invalid text has no matchers.
+	pattern, _ := ParsePattern(text)
+	for _, matcher := range append(search.matchers, pattern.matchers...) {
 		checkMatch(t, Pattern{matchers: []pathMatcher{matcher}}, path)
 	}
 }
@@ -104,11 +114,13 @@ func TestPrefilterPassesEveryMatch(t *testing.T) {
 		return text
 	}
 	for range 5000 {
-		pattern, err := ParseSearch(generateText("a", "b", "/", "*", "**", "?", "[ab]", "[^a]", "{a,b/}", "{,a}", `\*`, `\a`, "]", ",", "é"))
-		requireSuccess(t, err)
-		for _, matcher := range pattern.matchers {
+		text := generateText("a", "b", "/", "*", "**", "?", "[ab]", "[^a]", "{a,b/}", "{,a}", `\*`, `\a`, "]", ",", "é", "a/", `\/`, "[/]")
+		search, searchErr := ParseSearch(text)
+		pattern, patternErr := ParsePattern(text)
+		requireSuccess(t, searchErr, patternErr)
+		for _, matcher := range append(search.matchers, pattern.matchers...) {
 			for range 20 {
-				checkMatch(t, Pattern{matchers: []pathMatcher{matcher}}, generateText("a", "b", "/", "*", "]", ",", "é", "e\u0301", "\xa9"))
+				checkMatch(t, Pattern{matchers: []pathMatcher{matcher}}, generateText("a", "b", "/", "a/", "*", "]", ",", "é", "e\u0301", "\xa9"))
 			}
 		}
 	}

@@ -28,13 +28,19 @@ const (
 func (h *History) Scan(ctx context.Context, filter Filter, visit func(*Entry) error) error {
 	if id := filter.Pattern.id; id != nil {
 		entry, err := h.GetEntry(*id)
-		if entry == nil || !filter.matchesHeader(entry.ID, entry.AcceptedAt) {
+		if entry == nil || !filter.matchesHeader(entry.ID, entry.AcceptedAt) || !filter.matchesEntry(entry) {
 			return err
 		}
 		return visit(entry)
 	}
 	x, segments, end := h.splitLog(&filter)
-	if segments = x.table.omitSegments(segments, &filter.Pattern); filter.IsNewestFirst {
+	if len(filter.Pattern.matchers) > 1 { // Most texts with a slash do not start with the name of a station.
+		ids := h.CollectIDs()
+		filter.Pattern.matchers = slices.DeleteFunc(slices.Clone(filter.Pattern.matchers), func(m pathMatcher) bool {
+			return m.station != 0 && ids.SelectStation(m.station).IsEmpty()
+		})
+	}
+	if segments = h.selectCandidates(x, x.table.omitSegments(segments, &filter.Pattern), &filter, end); filter.IsNewestFirst {
 		slices.Reverse(segments)
 	}
 	var damageErr error
@@ -88,6 +94,8 @@ func (h *History) CountCandidates(filter Filter) int {
 type offsetRange struct {
 	start, end int64
 	number     int
+	// candidates, unless nil, has the offsets of the only entries that may match, in ascending order.
+	candidates []int64
 }
 
 // splitLog returns the current index, those of its segments that may match filter, and the end of its log.
@@ -96,8 +104,12 @@ func (h *History) splitLog(filter *Filter) (x *index, segments []offsetRange, lo
 	defer h.mutex.RUnlock()
 	x, logEnd = h.index, h.index.log.Size()
 	all, position := x.summary.segments, cmp.Or(filter.Cursor, &Cursor{}).Position
+	var expiryDays []int
+	if filter.IsExpired {
+		expiryDays = x.summary.listExpiryDays()
+	}
 	for i := range all {
-		r := offsetRange{all[i].startOffset, logEnd, i}
+		r := offsetRange{start: all[i].startOffset, end: logEnd, number: i}
 		if i+1 < len(all) {
 			r.end = all[i+1].startOffset
 		}
@@ -106,7 +118,7 @@ func (h *History) splitLog(filter *Filter) (x *index, segments []offsetRange, lo
 		} else if position != 0 && r.start >= position { // A position from a user need not be that of a record.
 			break
 		}
-		if r.start < r.end && all[i].mayMatch(filter) {
+		if r.start < r.end && all[i].mayMatch(filter) && (!filter.IsExpired || all[i].overlapsDays(expiryDays)) {
 			segments = append(segments, r)
 		}
 	}
@@ -116,13 +128,16 @@ func (h *History) splitLog(filter *Filter) (x *index, segments []offsetRange, lo
 func filterSegment(x *index, s offsetRange, filter *Filter) ([]storedEntry, error) {
 	var matches []storedEntry
 	err := x.log.ScanRange(s.start, s.end, func(offset int64, record []byte) error {
+		if !s.isCandidate(offset) {
+			return nil
+		}
 		d := wire.NewDecoder(record)
 		id, acceptedAt, path := manifest.ReadFileID(d), fleet.Time(d.ReadVarint()), d.ReadBytes()
 		if !filter.Pattern.mayMatch(id.Station, path) || !filter.matchesHeader(id, acceptedAt) || !filter.Pattern.matchesFile(id, string(path)) {
 			return nil
 		}
 		entry, err := DecodeEntry(record)
-		if err == nil && (!filter.IsMarker || entry.DataSet != "") {
+		if err == nil && filter.matchesEntry(&entry) {
 			matches = append(matches, storedEntry{new(entry), offset})
 		}
 		return err

@@ -92,10 +92,13 @@ func compileGlobProbe(glob string) (probe Probe) {
 	return probe
 }
 
-// ListLiterals describes the paths of station that p matches, for a search in a database. Each of them is or is below one of
-// paths, and contains one of texts. Either is nil if p allows no such statement.
-func (p Pattern) ListLiterals(station fleet.NodeID) (paths, texts []string) {
-	hasOnlyPaths := true
+// A PathRange is the paths from First up to and excluding End, in the order of their bytes.
+type PathRange struct{ First, End string }
+
+// ListLiterals describes the paths of station that p matches, for a search in a database. Each of them is in one of
+// ranges, and contains one of texts. Either is nil if p allows no such statement.
+func (p Pattern) ListLiterals(station fleet.NodeID) (ranges []PathRange, texts []string) {
+	hasOnlyRanges := true
 	for _, m := range p.matchers {
 		if !m.appliesTo(station) {
 			continue
@@ -104,22 +107,36 @@ func (p Pattern) ListLiterals(station fleet.NodeID) (paths, texts []string) {
 		if m.glob != "" {
 			literals = listGlobLiterals(m.text)
 		}
-		// Normalization changes only other characters, and those three, which it also makes of others.
-		isUnstable := func(character rune) bool { return character >= utf8.RuneSelf || strings.ContainsRune("K;`", character) }
 		stable := strings.FieldsFunc(strings.Join(literals, "K"), isUnstable)
 		if len(stable) == 0 {
 			return nil, nil
 		}
-		// An ancestor that normalization cannot change holds the path.
-		ancestor := m.text
-		if index := strings.IndexFunc(ancestor, isUnstable); index >= 0 {
-			ancestor = ancestor[:max(strings.LastIndexByte(ancestor[:index], '/'), 0)]
-		}
-		hasOnlyPaths = hasOnlyPaths && m.scope == scopePath && m.glob == "" && ancestor != ""
-		paths, texts = append(paths, ancestor), append(texts, slices.MaxFunc(stable, func(a, b string) int { return len(a) - len(b) }))
+		paths := m.getPathRange()
+		hasOnlyRanges = hasOnlyRanges && m.scope == scopePath && paths.First != ""
+		ranges, texts = append(ranges, paths), append(texts, slices.MaxFunc(stable, func(a, b string) int { return len(a) - len(b) }))
 	}
-	if !hasOnlyPaths {
-		paths = nil
+	if !hasOnlyRanges {
+		ranges = nil
 	}
-	return paths, texts
+	return ranges, texts
+}
+
+// isUnstable is true for the characters that normalization changes, and for the three in ASCII that it makes of others.
+func isUnstable(character rune) bool {
+	return character >= utf8.RuneSelf || strings.ContainsRune("K;`", character)
+}
+
+// getPathRange is for a matcher of scopePath. The range starts with "" if its text does not start with a stable character.
+func (m *pathMatcher) getPathRange() PathRange {
+	length := strings.IndexFunc(m.text, func(character rune) bool {
+		return isUnstable(character) || m.glob != "" && strings.ContainsRune(`*?[{\`, character)
+	})
+	if length < 0 {
+		return PathRange{m.text, m.text + "0"} // The digit follows the slash.
+	}
+	prefix := strings.TrimSuffix(m.text[:length], "/") // "a/**" matches "a".
+	if prefix == "" {
+		return PathRange{}
+	}
+	return PathRange{prefix, prefix[:len(prefix)-1] + string([]byte{prefix[len(prefix)-1] + 1})}
 }

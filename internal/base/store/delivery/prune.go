@@ -46,6 +46,7 @@ func (r *Registry) PruneVersions(ctx context.Context, filter history.Filter, opt
 		return r.prunedAbsent.AddEntries(absentEntries)
 	}
 	check := pruneCheck{registry: r, options: options, isSafeByID: map[manifest.FileID]bool{}}
+	filter.OmitsSoleVersions = true
 	err = r.history.Scan(ctx, filter, func(entry *history.Entry) error {
 		if hasHook && !notified.Contains(entry.ID) || options.Archival.IsAwaited(entry.ID) || !r.HasFile(entry) && !check.hasVersionFile(entry) {
 			return nil

@@ -8,7 +8,8 @@ import (
 // newBatchFilter returns a test that rules out most batches without a match of pattern. Its result for a batch that has left
 // the table is false.
 func (b *Backlog) newBatchFilter(pattern history.Pattern, batches []*batch) (mayMatch func(*batch) (bool, error), err error) {
-	var paths, texts []string
+	var paths []history.PathRange
+	var texts []string
 	var numbers map[int64]bool
 	if len(batches) > 0 {
 		paths, texts = pattern.ListLiterals(batches[0].First.Station)

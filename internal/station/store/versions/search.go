@@ -6,17 +6,18 @@ import (
 
 	"courier/internal/station/store/directory"
 	"courier/internal/storage/database"
+	"courier/internal/storage/history"
 )
 
 // maxIndexedMatches bounds the time for which a search of the index keeps acceptances waiting.
 const maxIndexedMatches = 100_000
 
-// FindBatches returns the numbers of the batches that have one of paths, or a file below one. It returns nil if those files are too many.
-func (t *Table) FindBatches(paths []string) (numbers map[int64]bool, _ error) {
+// FindBatches returns the numbers of the batches that have a path in one of ranges. It returns nil if those files are too many.
+func (t *Table) FindBatches(ranges []history.PathRange) (numbers map[int64]bool, _ error) {
 	numbers, matchCount := map[int64]bool{}, 0
 	err := t.db.Transact(func(tx *database.Tx) error {
-		for _, path := range paths { // The digit follows the slash. A few other names lie in that range too.
-			for row := range tx.Query("SELECT number FROM paths WHERE path >= ? AND path < ? LIMIT ?", path, path+"0", maxIndexedMatches) {
+		for _, paths := range ranges {
+			for row := range tx.Query("SELECT number FROM paths WHERE path >= ? AND path < ? LIMIT ?", paths.First, paths.End, maxIndexedMatches) {
 				numbers[row.GetInt(0)/directory.MaxEntryCount] = true
 				matchCount++
 			}
