@@ -153,7 +153,7 @@ func (h *cursorHeap) Push(c any)    { h.cursors = append(h.cursors, c.(*cursor))
 
 func (h *cursorHeap) Pop() any {
 	last := h.cursors[len(h.cursors)-1]
-	h.cursors = h.cursors[:len(h.cursors)-1]
+	h.cursors = slices.Delete(h.cursors, len(h.cursors)-1, len(h.cursors)) // It clears the slot, which would keep the opened entries.
 	return last
 }
 
