@@ -47,6 +47,8 @@ type pathMatcher struct {
 	// glob is empty unless text is a valid glob.
 	glob       string
 	prefilters []globPrefilter
+	// literal is the longest text that each match of glob contains.
+	literal []byte
 	// probes has one for text, and one for glob.
 	probes []Probe
 }
@@ -127,6 +129,7 @@ func (p *Pattern) addMatcher(station fleet.NodeID, scope matchScope, text string
 	m.textBytes, m.probes = []byte(m.text), []Probe{appendTrigrams(nil, m.text)}
 	if strings.ContainsAny(m.text, `*?[{\`) && doublestar.ValidatePattern(m.text) {
 		m.glob, m.probes = m.text, append(m.probes, compileGlobProbe(m.text))
+		m.literal = []byte(slices.MaxFunc(listGlobLiterals(m.text), compareLengths))
 		if scope >= scopePrefix {
 			m.glob = maskSlashes(strings.ReplaceAll(m.glob, "**/", "*"))
 			if m.glob[0] != '*' {
@@ -141,6 +144,8 @@ func (p *Pattern) addMatcher(station fleet.NodeID, scope matchScope, text string
 	}
 	p.matchers = append(p.matchers, m)
 }
+
+func compareLengths(a, b string) int { return len(a) - len(b) }
 
 // maskedSlash is in no path, and a wildcard matches it.
 const maskedSlash = "\x00"
@@ -200,6 +205,9 @@ func (m *pathMatcher) appliesTo(station fleet.NodeID) bool {
 }
 
 func (m *pathMatcher) mayMatch(path []byte) bool {
+	if !bytes.Contains(path, m.literal) {
+		return false
+	}
 	for i := range m.prefilters {
 		if m.prefilters[i].mayMatch(path) {
 			return true

@@ -113,7 +113,7 @@ func (p Pattern) ListLiterals(station fleet.NodeID) (ranges []PathRange, texts [
 		}
 		paths := m.getPathRange()
 		hasOnlyRanges = hasOnlyRanges && m.scope == scopePath && paths.First != ""
-		ranges, texts = append(ranges, paths), append(texts, slices.MaxFunc(stable, func(a, b string) int { return len(a) - len(b) }))
+		ranges, texts = append(ranges, paths), append(texts, slices.MaxFunc(stable, compareLengths))
 	}
 	if !hasOnlyRanges {
 		ranges = nil
