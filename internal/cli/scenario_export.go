@@ -38,7 +38,7 @@ Exit codes: 0 written, 1 failure, 2 invalid usage.`,
 				return err
 			}
 			err = client.ListFiles(ctx, api.FileQuery{Since: record.Period.Since, Until: record.Period.Until}, func(file api.File) error {
-				record.Files = append(record.Files, file)
+				record.AddFile(file)
 				return nil
 			})
 			if err != nil {

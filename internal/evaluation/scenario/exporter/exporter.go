@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unique"
 
 	"courier/internal/api"
 	"courier/internal/evaluation/scenario"
@@ -27,7 +28,25 @@ type Record struct {
 	Period   api.Period
 	Status   api.Status
 	Contacts []api.LoggedContact
-	Files    []api.File
+	files    []file
+}
+
+// A file is the part of an [api.File] that a scenario needs, in a sixth of its memory.
+type file struct {
+	id                    string
+	station, priority     unique.Handle[string]
+	sizeBytes, savedBytes int64
+	// deliveredAt is zero for a pending file.
+	acceptedAt, deliveredAt time.Time
+}
+
+// AddFile ignores a file that its station has not accepted.
+func (r *Record) AddFile(added api.File) {
+	if added.ID != "" && !added.AcceptedAt.IsZero() {
+		r.files = append(r.files, file{
+			added.ID, unique.Make(added.Station), unique.Make(added.Priority), added.SizeBytes, added.SavedBytes, added.AcceptedAt, added.DeliveredAt,
+		})
+	}
 }
 
 type converter struct {
@@ -45,10 +64,9 @@ func Export(record Record) (*scenario.Scenario, []string, error) {
 		return nil, nil, errors.New("the base knows of no contact in this period")
 	}
 	c := &converter{Record: record, origin: record.Contacts[0].StartedAt, nodeIndexes: map[string]int{}}
-	c.Files = slices.DeleteFunc(slices.Clone(c.Files), func(file api.File) bool { return file.ID == "" || file.AcceptedAt.IsZero() })
-	slices.SortStableFunc(c.Files, func(a, b api.File) int { return a.AcceptedAt.Compare(b.AcceptedAt) })
-	if len(c.Files) > 0 && c.Files[0].AcceptedAt.Before(c.origin) {
-		c.origin = c.Files[0].AcceptedAt
+	slices.SortStableFunc(c.files, func(a, b file) int { return a.acceptedAt.Compare(b.acceptedAt) })
+	if len(c.files) > 0 && c.files[0].acceptedAt.Before(c.origin) {
+		c.origin = c.files[0].acceptedAt
 	}
 	if c.origin.Before(c.Period.Since) {
 		c.origin = c.Period.Since
@@ -132,26 +150,26 @@ func (c *converter) addContacts() {
 // several versions.
 func (c *converter) addFiles() {
 	latencies := []float64{0}
-	for _, file := range c.Files {
-		if !file.DeliveredAt.IsZero() {
-			latencies = append(latencies, file.DeliveredAt.Sub(file.AcceptedAt).Seconds())
+	for _, file := range c.files {
+		if !file.deliveredAt.IsZero() {
+			latencies = append(latencies, file.deliveredAt.Sub(file.acceptedAt).Seconds())
 		}
 	}
 	slices.Sort(latencies)
 	drainSeconds, endSeconds := latencies[len(latencies)*99/100], c.scenario.EndSeconds()
-	for index, file := range c.Files {
-		seconds := c.convertTime(file.AcceptedAt)
+	for index, file := range c.files {
+		seconds := c.convertTime(file.acceptedAt)
 		if seconds+drainSeconds > endSeconds {
-			c.addNote("files of the last %s omitted, because deliveries took that long: %d", scenario.Latency(drainSeconds), len(c.Files)-index)
+			c.addNote("files of the last %s omitted, because deliveries took that long: %d", scenario.Latency(drainSeconds), len(c.files)-index)
 			return
 		}
 		exported := scenario.File{
-			TimeSeconds: seconds, Station: c.ensureNode(api.ContactEnd{Name: file.Station, Role: string(scenario.RoleStation)}, 0),
-			Path: file.ID, SizeBytes: file.SizeBytes, Content: scenario.ContentRandom,
-			Priority: cmp.Or(scenario.Priority(file.Priority), scenario.PriorityNormal), LossTolerance: scenario.DefaultLossTolerance,
+			TimeSeconds: seconds, Station: c.ensureNode(api.ContactEnd{Name: file.station.Value(), Role: string(scenario.RoleStation)}, 0),
+			Path: file.id, SizeBytes: file.sizeBytes, Content: scenario.ContentRandom,
+			Priority: cmp.Or(scenario.Priority(file.priority.Value()), scenario.PriorityNormal), LossTolerance: scenario.DefaultLossTolerance,
 		}
-		if file.SavedBytes > 0 { // rounded, because only files with equal ratios can be merged
-			exported.CompressionRatio = math.Round(20*float64(file.SizeBytes)/float64(max(file.SizeBytes-file.SavedBytes, 1))) / 20
+		if file.savedBytes > 0 { // rounded, because only files with equal ratios can be merged
+			exported.CompressionRatio = math.Round(20*float64(file.sizeBytes)/float64(max(file.sizeBytes-file.savedBytes, 1))) / 20
 		}
 		c.scenario.Files = append(c.scenario.Files, exported)
 	}

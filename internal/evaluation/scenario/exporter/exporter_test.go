@@ -14,18 +14,21 @@ import (
 func TestExportKeepsTheHoursOfTheDayAndOmitsFilesThatCannotArrive(t *testing.T) {
 	getTime := func(hour int) time.Time { return time.Date(2027, 1, 5, hour, 0, 0, 0, time.UTC) }
 	station, relay := api.ContactEnd{Name: "A.b", Role: "station"}, api.ContactEnd{Name: "a_b", Role: "relay", Kind: "drone"}
-	exported, notes, err := Export(Record{
+	record := Record{
 		Period: api.Period{Since: getTime(-100), Until: getTime(12)},
 		Status: api.Status{Name: "base", Role: "base", QuotaBytes: 9, Fleet: []api.Member{{Name: "A.b", Role: "station", QuotaBytes: 7}}},
 		Contacts: []api.LoggedContact{
 			{Nodes: [2]api.ContactEnd{station, relay}, StartedAt: getTime(11), DurationSeconds: 7200, MbitPerSecond: 8, RateSource: api.RateEstimated},
 		},
-		Files: []api.File{
-			{ID: "late", Station: "A.b", AcceptedAt: getTime(10)},
-			{ID: "delivered", Station: "A.b", SizeBytes: 300, SavedBytes: 100, Priority: "bulk", AcceptedAt: getTime(8), DeliveredAt: getTime(12)},
-			{Station: "A.b", State: fleet.FileRefused},
-		},
-	})
+	}
+	for _, file := range []api.File{
+		{ID: "late", Station: "A.b", AcceptedAt: getTime(10)},
+		{ID: "delivered", Station: "A.b", SizeBytes: 300, SavedBytes: 100, Priority: "bulk", AcceptedAt: getTime(8), DeliveredAt: getTime(12)},
+		{Station: "A.b", State: fleet.FileRefused},
+	} {
+		record.AddFile(file)
+	}
+	exported, notes, err := Export(record)
 	expected := &scenario.Scenario{
 		Nodes: []scenario.Node{
 			{Name: "base", Role: "base", DiskBytes: 9}, {Name: "a-b", Role: "station", DiskBytes: 7}, {Name: "a-b-x", Role: "relay", Kind: "drone", DiskBytes: 2e12},
