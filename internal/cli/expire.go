@@ -54,7 +54,7 @@ Exit codes: 0 expired, 1 failure or no match, 2 invalid usage or --yes is missin
 				err := newUsageError("nothing was expired: the patterns match %s", display.FormatCount(len(matches), "undelivered file"))
 				return addHint(err, "an expiry is permanent; add --yes to confirm it")
 			}
-			expired, err := expireFiles(command, client, ids)
+			expired, err := expireFiles(command, client, ids, matches)
 			if err != nil {
 				return err
 			}
@@ -68,8 +68,8 @@ Exit codes: 0 expired, 1 failure or no match, 2 invalid usage or --yes is missin
 	return command
 }
 
-// expireFiles has the station sign the expiry, or with --fleet signs it here.
-func expireFiles(command *cobra.Command, client *api.Client, ids []string) ([]api.File, error) {
+// expireFiles has the station sign the expiry, or with --fleet signs it here. matches describes some of ids.
+func expireFiles(command *cobra.Command, client *api.Client, ids []string, matches []api.File) ([]api.File, error) {
 	ctx := command.Context()
 	if !command.Flags().Changed(fleetDirectoryFlag) {
 		return client.ExpireFiles(ctx, ids)
@@ -80,10 +80,16 @@ func expireFiles(command *cobra.Command, client *api.Client, ids []string) ([]ap
 	}
 	var expired []api.File
 	var expiredIDs []manifest.FileID
+	filesByID := map[string]api.File{}
+	for _, file := range matches {
+		filesByID[file.ID] = file
+	}
 	for _, text := range ids {
-		var file api.File
-		if err := client.ListFiles(ctx, api.FileQuery{Pattern: api.Path(text)}, func(match api.File) error { file = match; return nil }); err != nil {
-			return nil, err
+		file, isKnown := filesByID[text]
+		if !isKnown {
+			if err := client.ListFiles(ctx, api.FileQuery{Pattern: api.Path(text)}, func(match api.File) error { file = match; return nil }); err != nil {
+				return nil, err
+			}
 		}
 		// A mistyped ID could belong to a file that the station has yet to accept.
 		id, err := manifest.ParseFileID(file.ID)
@@ -105,15 +111,30 @@ func expireFiles(command *cobra.Command, client *api.Client, ids []string) ([]ap
 		}
 		return nil
 	}
-	for _, state := range []fleet.FileState{fleet.FileAccepted, fleet.FileSourceLost, fleet.FileProtected} {
-		if err := client.ListFiles(ctx, api.FileQuery{State: state}, addPending); err != nil {
-			return nil, err
+	for _, station := range listStationFilters(expired, expiredIDs) {
+		for _, state := range []fleet.FileState{fleet.FileAccepted, fleet.FileSourceLost, fleet.FileProtected} {
+			if err := client.ListFiles(ctx, api.FileQuery{Station: station, State: state}, addPending); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if err := checkLaterVersions(expired, pending); err != nil {
 		return nil, err
 	}
 	return expired, publishFact(ctx, client, authority, &custody.Expiry{Files: custody.NewIDSet(expiredIDs...)})
+}
+
+// listStationFilters returns the values of [api.FileQuery.Station] that cover the stations of files, which have ids. A node
+// cannot filter by a station whose name it does not know.
+func listStationFilters(files []api.File, ids []manifest.FileID) (names []string) {
+	for index, file := range files {
+		if fleet.ComputeNodeID(file.Station) != ids[index].Station {
+			return []string{""}
+		}
+		names = append(names, file.Station)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // checkLaterVersions fails if the relays can deliver both a file in expired and a later version of its path that
