@@ -105,4 +105,4 @@ name as a glob, which still reads everything, 2.3 s from memory. The filters cos
 
 Two costs of the first start after an upgrade remain. The table takes 9 to 13 s for a million entries on a busy VM, two thirds of it in SQLite. Commit 42d71fd7 read the next entries meanwhile, which gave
 10.6 s twice against 12.2 and 13.1, with 217 MB of RSS instead of 141. It was reverted. The first start with 14 million entries also peaked at 1,115 MiB, and its second at 345.
-The likely cause is the event feed, which collects all earlier deliveries for one observation.
+The cause is the event feed, which collects all earlier deliveries for one observation. It no longer keeps their IDs, which lowered the peak with 4 million entries from 351 to 231 MiB (one run each). Their offsets remain.

@@ -56,7 +56,10 @@ func (s *Service) visitDeliveries(ids custody.IDSet, visit func(id manifest.File
 	var orderedIDs []manifest.FileID
 	markers := map[manifest.FileID]*history.Entry{}
 	err := s.history.VisitInCommitOrder(ids, func(entry *history.Entry) {
-		if orderedIDs = append(orderedIDs, entry.ID); entry.DataSet != "" {
+		// The first observation can have tens of millions of files. Only the check of a marker must wait for the end of this call.
+		if len(orderedIDs) == 0 && entry.DataSet == "" {
+			visit(entry.ID, false)
+		} else if orderedIDs = append(orderedIDs, entry.ID); entry.DataSet != "" {
 			markers[entry.ID] = entry
 		}
 	})
