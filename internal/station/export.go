@@ -13,6 +13,7 @@ import (
 	"courier/internal/node"
 	"courier/internal/node/lineage"
 	"courier/internal/station/store"
+	"courier/internal/station/store/exports"
 	"courier/internal/station/watch"
 	"courier/internal/storage/history/export"
 )
@@ -92,14 +93,14 @@ func (s *Service) updateExport(ctx context.Context) (err error) {
 	}
 	settled, acked := s.Node.ListSettled(), s.Node.ListDelivered()
 	isLost := func(id manifest.FileID) bool {
-		return !acked.Contains(id) && (settled.Contains(id) || !s.store.HasExport(id))
+		return !acked.Contains(id) && (settled.Contains(id) || !s.store.Exports().HasExport(id))
 	}
 	hasFailed := slices.ContainsFunc(e.ids, isLost) || acked.ContainsAll(custody.NewIDSet(e.ids...))
 	if request == e.request && (!hasFailed || s.Clock.Uptime() < e.retryAt) {
-		return s.store.RemoveExports(settled.Contains)
+		return s.store.Exports().RemoveExports(settled.Contains)
 	}
-	if err = s.store.RemoveExports(func(manifest.FileID) bool { return true }); request != (exportRequest{}) {
-		e.ids, err = s.store.ExportRows(ctx, s.planExport(request))
+	if err = s.store.Exports().RemoveExports(func(manifest.FileID) bool { return true }); request != (exportRequest{}) {
+		e.ids, err = s.store.Exports().ExportRows(ctx, s.planExport(request))
 		e.retryAt = s.Clock.Uptime() + exportRetryInterval
 	} else {
 		e.ids, err = nil, errors.Join(err, s.expireObsoleteExports())
@@ -118,9 +119,9 @@ func (s *Service) updateExport(ctx context.Context) (err error) {
 }
 
 // planExport selects the versions that the base may lack, and that an earlier base can have delivered.
-func (s *Service) planExport(request exportRequest) store.ExportOptions {
+func (s *Service) planExport(request exportRequest) exports.Request {
 	known, own := s.store.ListKnownIDs(), s.Node.Lineage.GetState()
-	options := store.ExportOptions{
+	options := exports.Request{
 		Summary:       export.Summary{Takeover: request.takeover, Vouched: s.selectVouched(known, own), WasRestored: !own.RestoredAt.IsZero()},
 		LossTolerance: uint8(s.Config.LossTolerance), IsUnchanged: s.isUnchangedSinceRestore, IsObsolete: func() bool {
 			current, _ := s.readExportRequest()

@@ -10,15 +10,15 @@ import (
 	"courier/internal/monitor/diagnosis"
 	"courier/internal/node"
 	"courier/internal/role"
-	"courier/internal/station/store"
 	"courier/internal/station/store/backlog"
+	"courier/internal/station/store/lookup"
 )
 
 // reasonsBySize can differ between the members that wait for one bundle.
 var reasonsBySize = []api.Reason{api.ReasonAtStation, api.ReasonBaseFull, api.ReasonLinkBudget}
 
 // omitUnselectedMembers keeps listing from reading the rows of members that query cannot select.
-func (s *Service) omitUnselectedMembers(ctx context.Context, listing *store.Listing, query api.FileQuery) error {
+func (s *Service) omitUnselectedMembers(ctx context.Context, listing *lookup.Listing, query api.FileQuery) error {
 	if query.IsMarker || query.State != "" && query.State != fleet.FileAccepted && query.State != fleet.FileProtected {
 		listing.OmitMembers(listing.GetMembers())
 		return nil

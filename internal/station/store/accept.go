@@ -153,7 +153,7 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 		return false, nil
 	}
 	if latest.MatchesAttributes(a.Info) {
-		if displacing, err := s.listDisplacing(latest); len(displacing) > 0 || err != nil {
+		if displacing, err := s.ListDisplacing(latest); len(displacing) > 0 || err != nil {
 			return false, err
 		}
 	}

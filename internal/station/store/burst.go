@@ -10,9 +10,9 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/station/store/directory"
 	"courier/internal/station/store/ingest"
+	"courier/internal/station/store/lookup"
 	"courier/internal/station/store/tips"
 	"courier/internal/storage/buffer"
-	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
@@ -109,29 +109,6 @@ func (s *Station) compareBurstFile(ctx context.Context, request Request, file *B
 	return err == nil && !isDuplicate && isPlain && s.countIncrements() == 0
 }
 
-// SelectNewPaths reports for most of paths that [Station.GetLatest] has no result, and for no others. It asks in the same order.
-func (s *Station) SelectNewPaths(paths []string) (isNew []bool, _ error) {
-	keys := make([]history.PathKey, len(paths))
-	for index, path := range paths {
-		keys[index] = history.PathKey{Station: s.options.Self, Path: path}
-	}
-	hasRow, err := s.backlog.SelectKnownPaths(paths)
-	if err != nil {
-		return nil, err
-	}
-	isNew = make([]bool, len(paths))
-	s.mutex.Lock()
-	for index, path := range paths {
-		isNew[index] = !hasRow[path] && s.newestSources[path] == nil
-	}
-	s.mutex.Unlock()
-	isUnrelated, err := s.history.SelectUnrelated(keys)
-	for index, key := range keys {
-		isNew[index] = isNew[index] && isUnrelated[key]
-	}
-	return isNew, err
-}
-
 // storeBurst commits the files that have a content, unless their whole size does not fit at once.
 func (s *Station) storeBurst(ctx context.Context, common Request, files []*BurstFile, burst ingest.Burst) {
 	contents, hasIncrements := burst.Contents, s.countIncrements() > 0
@@ -181,7 +158,7 @@ func (s *Station) storeBurst(ctx context.Context, common Request, files []*Burst
 	}
 	described := make([]File, len(entries))
 	for index := range entries {
-		described[index] = describePending(entries[index].Header, &entries[index].Secret, entries[index].Origin)
+		described[index] = lookup.DescribePending(entries[index].Header, &entries[index].Secret, entries[index].Origin)
 		stored[index].Accepted = &described[index]
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/station/spool"
 	"courier/internal/station/store/retention"
-	"courier/internal/storage/history"
 )
 
 // A kept copy is a delivered version that stays in the spool, with its layers, until the base has archived it.
@@ -324,46 +323,4 @@ func (s *Station) mustWaitForResends() bool {
 	return s.totals.resendCount > 0 || slices.ContainsFunc(s.copies.resendIDs, func(id manifest.FileID) bool {
 		return s.options.IsDelivered(id) && (s.options.IsResendRequested == nil || !s.options.IsResendRequested(id))
 	})
-}
-
-// HasResendIn reports whether files has a settled resend of id, or of one of its resends.
-func (s *Station) HasResendIn(id manifest.FileID, files custody.IDSet) bool {
-	entry, _ := s.history.GetEntry(id) // Maintain reports a damaged history.
-	if entry == nil {
-		return false
-	}
-	copies, _ := s.history.ListCopies(entry.ContentKey())
-	return slices.ContainsFunc(copies, func(other *history.Entry) bool {
-		return files.Contains(other.ID) && slices.Contains(s.ListOriginals(other.ID), id)
-	})
-}
-
-// FindResend returns the last delivered resend that has repeated the version of the settled file id since that file.
-func (s *Station) FindResend(id manifest.FileID) (resendID manifest.FileID, isFound bool) {
-	entry, _ := s.history.GetEntry(id) // Maintain reports a damaged history.
-	if entry == nil {
-		return resendID, false
-	}
-	copies, _ := s.history.ListCopies(entry.ContentKey())
-	copies = slices.DeleteFunc(copies, func(other *history.Entry) bool {
-		return !other.IsResend() || other.Version <= entry.Version && !slices.Contains(s.ListOriginals(other.ID), id)
-	})
-	if len(copies) == 0 {
-		return resendID, false
-	}
-	return slices.MaxFunc(copies, func(a, b *history.Entry) int {
-		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.AcceptedAt, b.AcceptedAt))
-	}).ID, true
-}
-
-// ListOriginals returns the file that the settled file id resends, the one that that resends, and so on.
-func (s *Station) ListOriginals(id manifest.FileID) (ids []manifest.FileID) {
-	for {
-		entry, _ := s.history.GetEntry(id)
-		if entry == nil || !entry.IsResend() || slices.Contains(ids, entry.ResendOf) {
-			return ids
-		}
-		id = entry.ResendOf
-		ids = append(ids, id)
-	}
 }

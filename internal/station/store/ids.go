@@ -47,7 +47,7 @@ func (s *Station) selectBlock(a *acceptance) uint32 {
 		return block
 	}
 	latest, latestErr := s.GetLatest(a.Path)
-	rivals, rivalsErr := s.listRivals(a.Path)
+	rivals, rivalsErr := s.ListRivals(a.Path)
 	s.mutex.Lock()
 	_, hasAbandonedVersion := s.abandonedVersions[a.Path]
 	s.mutex.Unlock()

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -118,8 +117,7 @@ func (s *Station) addSource(src *source) {
 	case wasOffered && !src.isOffered():
 		s.options.Observer.RemoveSource(src.ID)
 	case !wasOffered && src.isOffered():
-		s.options.Observer.AddSource(src.Header)
-		s.producer.AddPayload(src.Header)
+		s.offerPayload(src.Header)
 	}
 }
 
@@ -174,7 +172,7 @@ func (s *Station) removeSource(src *source) {
 func (s *Station) getSource(id manifest.FileID) (*source, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if src := cmp.Or(s.sources.Get(id), s.exports.chunks[id]); src != nil && src.loss == nil {
+	if src := s.sources.Get(id); src != nil && src.loss == nil {
 		return src, nil
 	}
 	return nil, fmt.Errorf("source of file %s: %w", id, piece.ErrNotFound)
@@ -184,12 +182,12 @@ func (s *Station) getSource(id manifest.FileID) (*source, error) {
 func (s *Station) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 	if id.IsBundle() {
 		return s.backlog.GetManifest(id)
+	} else if id.IsExport() {
+		return s.exports.GetManifest(id)
 	}
 	src, err := s.getSource(id)
 	if err != nil {
 		return nil, err
-	} else if id.IsExport() {
-		return src.cachedManifest, nil
 	}
 	if !s.markOffered(id) {
 		return nil, fmt.Errorf("file %s has a better payload: %w", id, piece.ErrNotFound)
@@ -383,9 +381,7 @@ func (s *Station) handleReadError(src *source, err error) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if src.ID.IsExport() {
-		src.loss = &loss{reason: err.Error()}
-	} else if s.sources.Get(src.ID) == src && src.loss == nil {
+	if s.sources.Get(src.ID) == src && src.loss == nil {
 		src.loss = &loss{reason: err.Error(), isPermanent: isDamaged}
 		s.indexLoss(src)
 		if isDamaged {

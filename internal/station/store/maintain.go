@@ -86,8 +86,7 @@ func (s *Station) retryLostSources() {
 			src.loss = nil
 			s.indexLoss(src)
 			if src.isOffered() {
-				s.options.Observer.AddSource(src.Header)
-				s.producer.AddPayload(src.Header)
+				s.offerPayload(src.Header)
 			}
 			s.maintenance.scrubQueue = append(s.maintenance.scrubQueue, id)
 		}

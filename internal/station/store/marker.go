@@ -3,21 +3,14 @@ package store
 import (
 	"context"
 	"errors"
-	"path"
-	"regexp"
-	"strings"
 
 	"courier/internal/custody"
 	"courier/internal/custody/dataset"
-	"courier/internal/format/manifest"
-	"courier/internal/storage/history"
 )
 
 var (
 	errBaseLacksSets = errors.New("the base runs release 0.4.0, which has no data sets: upgrade it first")
 	errSetOnTrial    = errors.New("data sets need the station's upgrade to pass its trial first")
-
-	globCharacterPattern = regexp.MustCompile(`[*?\[\]{}\\]`)
 )
 
 // AcceptMarker is [Station.Accept] for a file that the base delivers only after members. An unchanged file becomes a new
@@ -31,7 +24,7 @@ func (s *Station) AcceptMarker(ctx context.Context, request Request, members cus
 		return Result{}, errSetOnTrial
 	}
 	// The order is that in which a file moves, so none is missed.
-	live := s.StartListing(history.Filter{}).listed.Union(s.options.GetSettlement().Delivered)
+	live := s.ListPendingIDs().Union(s.options.GetSettlement().Delivered)
 	if request.DataSet, err = dataset.Encode(request.Path, members, live); err != nil {
 		return Result{}, err
 	}
@@ -46,27 +39,4 @@ func (a *acceptance) compareDataSet() {
 	} else if a.DataSet != "" && a.DataSet != a.latest.DataSet {
 		a.Again = true // The base would drop an identical file.
 	}
-}
-
-// ListUnannounced returns the newest version of each other path in the directory of markerPath, at any depth, if that
-// is pending or was accepted since the previous marker.
-func (s *Station) ListUnannounced(ctx context.Context, markerPath string) (map[string]manifest.FileID, error) {
-	previous, err := s.GetLatest(markerPath)
-	if err != nil {
-		return nil, err
-	}
-	filter, prefix := history.Filter{SkipsVersionLookup: true}, ""
-	if directory := path.Dir(markerPath); directory != "." {
-		prefix = directory + "/"
-		filter.Pattern, _ = history.ParsePattern("/" + globCharacterPattern.ReplaceAllString(directory, `\$0`)) // After an error it matches all.
-	}
-	idsByPath, versionsByPath := map[string]manifest.FileID{}, map[string]uint64{}
-	err = s.ListFiles(ctx, filter, func(file *File) error {
-		isAnnounced := previous != nil && file.IsSettled() && file.AcceptedAt < previous.AcceptedAt
-		if strings.HasPrefix(file.Path, prefix) && file.Path != markerPath && !isAnnounced && file.Version >= versionsByPath[file.Path] {
-			idsByPath[file.Path], versionsByPath[file.Path] = file.ID, file.Version
-		}
-		return nil
-	})
-	return idsByPath, err
 }

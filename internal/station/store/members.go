@@ -82,15 +82,6 @@ func (s *Station) SetBundling(conditions Bundling) {
 	s.backlog.SetRejected(conditions.Rejected)
 }
 
-// ListHeldMembers returns the files of [MemberView.GetHeldIDs].
-func (s *Station) ListHeldMembers() (files []File, _ error) {
-	members, err := s.backlog.ListMembers(s.backlog.GetHeldIDs())
-	for _, file := range describeMembers(members) {
-		files = append(files, *file)
-	}
-	return files, err
-}
-
 // WatchMembers returns a signal for each commit of members.
 func (s *Station) WatchMembers() concurrency.Signal { return s.members.added }
 
@@ -196,14 +187,10 @@ func (s backlogStore) ReportUnreadable(name string) {
 
 func (s backlogStore) OfferBundle(header manifest.Header) {
 	s.options.Logger.Debug("offering a bundle", "bundle_id", header.ID, "members", s.backlog.GetMembers(header.ID))
-	s.options.Observer.AddSource(header)
-	s.producer.AddPayload(header)
+	s.offerPayload(header)
 }
 
-func (s backlogStore) WithdrawBundle(id manifest.FileID) {
-	s.options.Observer.RemoveSource(id)
-	s.producer.RemovePayloads([]manifest.FileID{id})
-}
+func (s backlogStore) WithdrawBundle(id manifest.FileID) { s.withdrawPayload(id) }
 
 func (s backlogStore) TakeOver(name string, described directory.Directory, change backlog.Totals) {
 	file := newSpoolFile(name, described)
@@ -362,11 +349,6 @@ func (s *Station) HasWaitingMembers(ignored ...manifest.Priority) bool {
 	return conditions != nil && (!conditions.IsBaseIncapable || s.countSourceRoom() > 0) && s.backlog.HasClosable(conditions.Policy, ignored...)
 }
 
-// ListQuietIDs returns the pending members, whose copies are not known to be lost, and the settled files.
-func (s *Station) ListQuietIDs() (members, settled custody.IDSet) {
-	return s.backlog.GetPendingIDs(), s.history.CollectIDs()
-}
-
 // ExpediteMembers lets the members among ids travel alone if they are few or a link may carry them, and returns the bundles that carry the others.
 func (s *Station) ExpediteMembers(ids custody.IDSet) (bundleIDs []manifest.FileID, err error) {
 	conditions := s.members.bundling.Load()
@@ -435,17 +417,4 @@ func (s *Station) scrubMembers(ctx context.Context) error {
 		m.scrubQueue, m.scrubOffset = append(slices.Collect(damaged.All()), m.scrubQueue...), 0
 	}
 	return err
-}
-
-// describeMember returns the file of a pending member.
-func describeMember(member *directory.Entry) *File {
-	return new(describePending(member.Header, &member.Secret, member.Origin))
-}
-
-func describeMembers(members []directory.Entry) []*File {
-	files := make([]*File, len(members))
-	for index := range members {
-		files[index] = describeMember(&members[index])
-	}
-	return files
 }

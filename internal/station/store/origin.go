@@ -22,7 +22,7 @@ func (s *Station) FindVersion(ctx context.Context, request Request) (*File, erro
 		return nil, err
 	}
 	found := &File{State: fleet.FileExpired, Entry: history.Entry{Path: request.Path, SizeBytes: in.Info.Size(), ModTime: in.Info.ModTime(), SHA256: digest}}
-	versions, err := s.listPendingCopies(found)
+	versions, err := s.ListPendingCopies(found)
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +33,7 @@ func (s *Station) FindVersion(ctx context.Context, request Request) (*File, erro
 		return nil, err
 	}
 	for _, entry := range entries {
-		versions = append(versions, s.describeSettled(entry))
+		versions = append(versions, s.DescribeSettled(entry))
 	}
 	for _, version := range versions {
 		if version.Version >= found.Version {
@@ -41,10 +41,4 @@ func (s *Station) FindVersion(ctx context.Context, request Request) (*File, erro
 		}
 	}
 	return found, nil
-}
-
-// IsDisplaced reports whether a later file of any source has an ancestor or a descendant of the path of version.
-func (s *Station) IsDisplaced(version *File) (bool, error) {
-	displacing, err := s.listDisplacing(version)
-	return len(displacing) > 0, err
 }

@@ -78,6 +78,8 @@ func (s *Station) newProducer() *production.Producer {
 		OpenPayload: func(id manifest.FileID) (production.Payload, error) {
 			if id.IsBundle() {
 				return s.backlog.OpenPayload(id)
+			} else if id.IsExport() {
+				return s.exports.OpenPayload(id)
 			}
 			return s.openSource(id)
 		},
@@ -93,6 +95,13 @@ func (s *Station) ReadPieces(id manifest.FileID, ranges []piece.Range, open func
 			return err
 		}
 		return s.producer.ReadPieces(payload.Header, payload.Key, payload, ranges, open)
+	} else if id.IsExport() {
+		payload, err := s.exports.OpenPayload(id)
+		if err != nil {
+			return err
+		}
+		defer payload.Close()
+		return s.producer.ReadPieces(payload.Header, payload.Key, payload, ranges, open)
 	}
 	reader, err := s.openSource(id)
 	if err != nil {
@@ -103,4 +112,16 @@ func (s *Station) ReadPieces(id manifest.FileID, ranges []piece.Range, open func
 	reader.wasSent = true
 	s.mutex.Unlock()
 	return s.producer.ReadPieces(reader.Header, reader.secret.Key, reader, ranges, open)
+}
+
+// offerPayload tells the scheduler and the parity cache of a payload that can travel.
+func (s *Station) offerPayload(header manifest.Header) {
+	s.options.Observer.AddSource(header)
+	s.producer.AddPayload(header)
+}
+
+// withdrawPayload reverses offerPayload.
+func (s *Station) withdrawPayload(id manifest.FileID) {
+	s.options.Observer.RemoveSource(id)
+	s.producer.RemovePayloads([]manifest.FileID{id})
 }

@@ -31,14 +31,6 @@ func encodeOrigin(request Request) string {
 	return request.SourcePath
 }
 
-// GetSourcePath returns the path from which the file was accepted.
-func (f *File) GetSourcePath() string {
-	if strings.HasSuffix(f.Origin, "/") {
-		return f.Origin + f.Path
-	}
-	return f.Origin
-}
-
 // Resend accepts the version of a settled file again, under a new ID. It reads the kept copy, or else the source
 // if that is unchanged, so a request can never obtain anything that was not sent before. It returns nil without
 // an error if an earlier resend answers the request. It fails if that has expired, or if the path has a newer
@@ -161,7 +153,7 @@ func (s *Station) planResend(file *File) (*resendPlan, error) {
 		return nil, fmt.Errorf("file %s followed it and was expired at the station; request that one", answers[0].ID)
 	case latest.ContentKey() != file.ContentKey() || plan.isUnarchived && latest.State == fleet.FileExpired:
 		// Another ID of the version that is on its way may make the resend redundant.
-		if copies, err := s.listPendingCopies(file); err != nil || slices.ContainsFunc(copies, func(other *File) bool { return other.State != fleet.FileSourceLost }) {
+		if copies, err := s.ListPendingCopies(file); err != nil || slices.ContainsFunc(copies, func(other *File) bool { return other.State != fleet.FileSourceLost }) {
 			return nil, cmp.Or(err, ErrPending)
 		}
 		plan.isNewest = false
@@ -186,15 +178,9 @@ func (s *Station) checkDisplacement(plan *resendPlan) error {
 	if err != nil || !plan.isNewest {
 		return err
 	}
-	displacing, err := s.listDisplacing(cmp.Or(latest, &plan.File))
+	displacing, err := s.ListDisplacing(cmp.Or(latest, &plan.File))
 	plan.isNewest = len(displacing) == 0
 	return err
-}
-
-// listPendingCopies returns the unsettled files with the [history.ContentKey] of file.
-func (s *Station) listPendingCopies(file *File) ([]*File, error) {
-	versions, err := s.ListPendingVersions(file.Path)
-	return slices.DeleteFunc(versions, func(other *File) bool { return other.SHA256 != file.SHA256 || !other.ModTime.Equal(file.ModTime) }), err
 }
 
 // listAnswers returns files that answer the request for plan.File. It includes one that has not expired, if any.
@@ -205,7 +191,7 @@ func (s *Station) listAnswers(plan *resendPlan, latest *File) ([]*File, error) {
 	if isAnswer(latest) && latest.State != fleet.FileExpired || !plan.isUnarchived && latest.ContentKey() != plan.ContentKey() {
 		return []*File{latest}, nil
 	}
-	answers, err := s.listPendingCopies(&plan.File)
+	answers, err := s.ListPendingCopies(&plan.File)
 	if err != nil {
 		return nil, err
 	}
@@ -215,7 +201,7 @@ func (s *Station) listAnswers(plan *resendPlan, latest *File) ([]*File, error) {
 	}
 	copies, err := s.history.ListCopies(plan.ContentKey())
 	for _, entry := range copies {
-		if other := s.describeSettled(entry); isAnswer(other) {
+		if other := s.DescribeSettled(entry); isAnswer(other) {
 			answers = append(answers, other)
 		}
 	}

@@ -13,7 +13,7 @@ var expiryFilter = history.Filter{IsExpired: true, SkipsVersionLookup: true}
 // ListExpired visits the files that were expired, of which some may have been delivered nevertheless.
 // It holds no lock during visit, and stops at visit's first error.
 func (s *Station) ListExpired(ctx context.Context, visit func(*File) error) error {
-	return s.history.Scan(ctx, expiryFilter, func(entry *history.Entry) error { return visit(s.describeSettled(entry)) })
+	return s.history.Scan(ctx, expiryFilter, func(entry *history.Entry) error { return visit(s.DescribeSettled(entry)) })
 }
 
 // ListExpiredExcept returns the expired files that known lacks. It does no I/O if known has the whole history.

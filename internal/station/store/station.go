@@ -31,9 +31,11 @@ import (
 	"courier/internal/station/store/backlog"
 	"courier/internal/station/store/directory"
 	"courier/internal/station/store/effort"
+	"courier/internal/station/store/exports"
 	"courier/internal/station/store/groupcommit"
 	"courier/internal/station/store/ingest"
 	"courier/internal/station/store/legacybasis"
+	"courier/internal/station/store/lookup"
 	"courier/internal/station/store/production"
 	"courier/internal/station/store/quota"
 	"courier/internal/station/store/retention"
@@ -101,6 +103,7 @@ type Options struct {
 
 // Station is an open store. It is safe for concurrent use.
 type Station struct {
+	*lookup.Finder
 	isUrgent atomic.Pointer[func(sourcePath string) bool] // see SetUrgencyCheck
 
 	options        Options
@@ -111,6 +114,7 @@ type Station struct {
 	history        *history.History
 	backlog        *backlog.Backlog
 	members        memberTable
+	exports        *exports.Table
 	legacyBases    *legacybasis.Files
 
 	// Acceptance.
@@ -173,7 +177,6 @@ type Station struct {
 	stalled             stalledFiles
 	deltas              deltaTable
 	copies              copyTable
-	exports             exportTable
 }
 
 var _ piece.Source = (*Station)(nil)
@@ -261,6 +264,14 @@ func (s *Station) loadStore() error {
 	if err := s.openBacklog(); err != nil {
 		return err
 	}
+	s.Finder = lookup.NewFinder(lookup.Options{
+		Self: s.options.Self, Epoch: s.epoch, Backlog: s.backlog, Singles: singleView{s}, History: s.history,
+		IsDelivered: s.options.IsDelivered, CompareRuns: s.options.CompareRuns,
+	})
+	s.exports = exports.NewTable(exports.Options{
+		Self: s.options.Self, Epoch: s.epoch, Signer: s.options.Signer, BaseKey: s.options.BaseKey, MinPieceBytes: s.options.MinPieceBytes,
+		Now: s.options.Now, Files: s.Finder, Spools: s.spoolDirectory, OfferPayload: s.offerPayload, WithdrawPayload: s.withdrawPayload,
+	})
 	s.archival = retention.OpenGate(s.options.FS, s.options.Directory)
 	return s.loadSpools(names)
 }

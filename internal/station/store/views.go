@@ -6,6 +6,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/station/store/backlog"
+	"courier/internal/station/store/exports"
 	"courier/internal/storage/history"
 )
 
@@ -34,3 +35,6 @@ type HistoryView interface {
 
 // History returns the settled files.
 func (s *Station) History() HistoryView { return s.history }
+
+// Exports returns the payloads with rows for a restored base.
+func (s *Station) Exports() *exports.Table { return s.exports }
