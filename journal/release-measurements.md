@@ -549,3 +549,49 @@ gigabit goodput and the pipeline on other file sizes were not run.
 
 The first goodput trial gave 86.0 Mbit/s, against 92.4 for release 0.1.0, and I suspected the new planner. Side by side on two more seeds,
 at a lower load, releases 0.2.0 and 0.3.0 both gave 91.6 and 92.1 Mbit/s.
+
+## Whole fleets of release 0.3.0
+
+These runs were not repeated. Commit ebd83c81 has their scripts.
+
+Each row is one emulation of 7 offered days at commit a2c3ce8, with real processes on 12 cores of a busy VM. Sizes, quotas and rates are
+scaled down, so the rows test the file count and the simulator's accuracy, not the throughput. Every file was delivered and verified.
+
+```sh
+export SEED=201
+bench/scale/full_count.sh ./courier govan /var/tmp/a results/a --offered-days 7 --scale 0.0005   # also: circuit
+{ echo 'files_per_day = 2000'; cat bench/scale/tenfold_small_files.toml; } >tenfold.toml
+bench/scale/full_count.sh ./courier tenfold.toml /dev/shm/b results/b --offered-days 7 --scale 0.01
+bench/scale/report.py results/*
+```
+
+| Fleet | Files | Peak RSS in MiB: station, relay, base | `byte_p50` in hours: emulated, simulated | `byte_p99` |
+| --- | --- | --- | --- | --- |
+| `govan` | 70,000 | 123, 97, 102 | 13.5, 13.0 | 26.8, 26.0 |
+| `circuit`: two depots, and acks after 5 days | 70,000 | 211, 122, 111 | 12.8, 12.9 | **64.2, 45.1** |
+| tenfold: 10 stations, 600 relays | 139,999 | 113, 100, 179 | 15.4, 14.8 | 36.0, 34.9 |
+
+The tenfold fleet has 20,000 files a day instead of 100,000, and fewer pieces per file. An emulation with 100,000 files a day
+[did not finish](week-long-emulations.md#the-full-count-did-not-finish), because the VM lacked memory.
+
+On `circuit`, the simulator is too optimistic about the slowest bytes. It gives 64 hours with only one of seven values of `--seed`, and
+[the cause](week-long-emulations.md#the-circuits-tail-differs) is not known.
+
+In one [emulation](#whole-fleets-of-release-030) of `bench/scale/growing_files.toml` with `--offered-days 2 --scale 0.005`, 99% of the appended bytes were
+readable at the base within 31 hours (simulated: 38). With the same bytes in 300 finished files a day, `byte_p99` was 36 hours (simulated: 31).
+
+## Search in release 0.3.0
+
+`go test ./test -run '^$' -bench History -benchtime 3x` times a base with a year of history, 3.65 million files in the
+page cache, on 2 cores. It restarts in 0.06 s. Each range covers three trials of three requests to the search page.
+
+| Request | Seconds | Seconds just after a start |
+| --- | --- | --- |
+| the list by day | 0.02 to 0.03 | 0.02 to 0.03 |
+| one day, or a text that many files match | 0.05 to 0.07 | 0.06 to 0.08 |
+| a text that one file or none matches | 0.22 to 0.31 | 0.36 to 0.45 |
+| a glob that nothing matches (`*[xyz]`, `*.{jpg,png,tif}`) | 0.34 to 0.42 | 0.47 to 0.52 |
+
+With the [version table](../docs/formats/history.md#version-table), one busy trial took 1.8 times as long as release 0.4.0 for one day, and 0.7 to 2 times for the other requests.
+The first start after an upgrade or a repair rebuilds that table in 86 s, because each day of this history is another run of the station. With a single run, a million files take
+13 s and 127 MiB (`go test ./internal/storage/history -run '^$' -bench Rebuild -benchtime 1000000x`).

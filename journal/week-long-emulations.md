@@ -2,7 +2,7 @@
 
 `govan`, a circuit with depots and late acks, and the tenfold fleet should each run for seven offered days, deliver every file, agree
 with the simulator's `byte_p99` within 10%, and keep every relay under 256 MiB. The runs had 12 cores and 40 GiB of a busy 32-core VM.
-[The manual](../docs/measurements.md#whole-fleets) has the results. They replace those of
+[The manual](release-measurements.md#whole-fleets-of-release-030) has the results. They replace those of
 [what was not repeated](release-measurements.md#what-was-not-repeated-for-release-030) for `govan` and the tenfold fleet.
 
 I expected a relay's memory in the tenfold fleet to be the obstacle. It never was: the obstacles were CPU time, the emulator, and the
