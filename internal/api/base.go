@@ -65,7 +65,7 @@ type Confirmation struct {
 
 // The operations of the base.
 var (
-	ChecksumsEndpoint = Endpoint[ChecksumQuery, Checksum]{Name: "checksums"}
+	ChecksumsEndpoint = Endpoint[ChecksumQuery, Checksum]{Name: "checksums", isBulk: true}
 	VerifyEndpoint    = Endpoint[FileQuery, Verification]{Name: "verify"}
 	// ExpectedFilesEndpoint lists what [VerifyEndpoint] would read.
 	ExpectedFilesEndpoint = Endpoint[FileQuery, ExpectedFile]{Name: "expected-files"}

@@ -3,7 +3,7 @@ package api
 import "time"
 
 // ContactLogEndpoint lists, at the base, the fleet's contacts that overlap a period, in order of their start.
-var ContactLogEndpoint = Endpoint[Period, LoggedContact]{Name: "contact-log"}
+var ContactLogEndpoint = Endpoint[Period, LoggedContact]{Name: "contact-log", isBulk: true}
 
 // Period is the time from Since (inclusive) to Until (exclusive). A zero bound is open.
 type Period struct {

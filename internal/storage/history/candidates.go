@@ -32,6 +32,26 @@ func (s *segment) overlapsDays(days []int) bool {
 	return index < len(days) && fleet.Time(days[index]) <= s.newestTime/secondsPerDay
 }
 
+// lacksExpiry reports whether s certainly has no [Expired] entry. It reads a whole segment only once for that.
+func (x *index) lacksExpiry(s offsetRange) bool {
+	if !s.isWhole {
+		return false
+	}
+	if result, isKnown := x.lacksExpiryBySegment.Load(s.number); isKnown {
+		return result.(bool)
+	}
+	hasExpiry := false
+	err := x.log.ScanRange(s.start, s.end, func(_ int64, record []byte) error {
+		entry, err := DecodeEntry(record)
+		hasExpiry = hasExpiry || entry.Outcome == Expired
+		return err
+	})
+	if err == nil {
+		x.lacksExpiryBySegment.Store(s.number, !hasExpiry)
+	}
+	return err == nil && !hasExpiry
+}
+
 // selectCandidates applies [Filter.IDs] or [Filter.OmitsSoleVersions] to segments. After an error it omits nothing, and
 // the scan reports any damage that concerns it.
 func (h *History) selectCandidates(x *index, segments []offsetRange, filter *Filter, logEnd int64) []offsetRange {

@@ -51,6 +51,10 @@ func TestScanForFewEntriesSkipsTheOtherSegments(t *testing.T) {
 		ids = append(ids, newEntry(sequence, "").ID)
 	}
 	_, fullCount := scanSequences(Filter{})
+	_, firstCount := scanSequences(Filter{IsExpired: true})
+	if _, count := scanSequences(Filter{IsExpired: true}); count >= firstCount {
+		t.Errorf("the second scan for expiries takes %d reads, expected fewer than the %d of the first", count, firstCount)
+	}
 	for name, test := range map[string]struct {
 		filter   Filter
 		expected []int

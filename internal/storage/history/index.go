@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
@@ -20,6 +21,8 @@ type index struct {
 	recent []*recentEntries
 	// summary describes every entry, except that its ids lack the last generation.
 	summary summary
+
+	lacksExpiryBySegment sync.Map // caches [index.lacksExpiry]
 }
 
 func newIndex(t *table, covered checkpoint) *index {

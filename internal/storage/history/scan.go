@@ -94,6 +94,8 @@ func (h *History) CountCandidates(filter Filter) int {
 type offsetRange struct {
 	start, end int64
 	number     int
+	// isWhole means that the segment is complete, and that the range has all of it.
+	isWhole bool
 	// candidates, unless nil, has the offsets of the only entries that may match, in ascending order.
 	candidates []int64
 }
@@ -118,6 +120,7 @@ func (h *History) splitLog(filter *Filter) (x *index, segments []offsetRange, lo
 		} else if position != 0 && r.start >= position { // A position from a user need not be that of a record.
 			break
 		}
+		r.isWhole = i+1 < len(all) && r.start == all[i].startOffset
 		if r.start < r.end && all[i].mayMatch(filter) && (!filter.IsExpired || all[i].overlapsDays(expiryDays)) {
 			segments = append(segments, r)
 		}
@@ -126,6 +129,9 @@ func (h *History) splitLog(filter *Filter) (x *index, segments []offsetRange, lo
 }
 
 func filterSegment(x *index, s offsetRange, filter *Filter) ([]storedEntry, error) {
+	if filter.IsExpired && x.lacksExpiry(s) {
+		return nil, nil
+	}
 	var matches []storedEntry
 	err := x.log.ScanRange(s.start, s.end, func(offset int64, record []byte) error {
 		if !s.isCandidate(offset) {
