@@ -69,7 +69,7 @@ MUTATIONS = {
         "for _, e := range ready.Entries { if r.isLeading() && !isMemberChange(e) && len(e.Data) > 0 { "
         "r.output.Commands = append(r.output.Commands, Command{e.GetIndex(), e.Data}) } }; r.node.Advance(ready)", "P2|P3|a node serves", features="base-group"),
     "group-empty-voter": Mutation(
-        "base/group/rejoin.go", "case isLate && !state.IsStale:", "case isLate || state.IsStale:", "P2|P3|a node serves", features="base-group"),
+        "base/group/rejoin.go", "case isLate && !state.IsStale:", "case isLate || state.IsStale:", "P2|P3|a node serves", scenario="EmptyMemberElectsNobody"),
     "hook-destination": Mutation(
         "base/store/upload", "notification.IsMissing = source,", "notification.IsMissing = source[:0] + r.layout.GetOutputPath(entry).String(),", "P2 the hook's file"),
     "hook-order": Mutation("base/store/upload", "if n.IsCurrent {", "if true {", "P3 the hook gets"),
