@@ -149,6 +149,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | `TestUnwatchFromAfterARestoreEndsAReplayedWatch` | [restored-station-revives-ended-watch](restored-station-revives-ended-watch.md) |
 | `upgrade/returned_relay_refuses_settings_before_their_program` | [returned-relay-refuses-settings-before-their-program](returned-relay-refuses-settings-before-their-program.md) |
 | `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor`, `TestScenarioStationKeepsItsAcksOnADiskThatRefusesOverwrites` | [import-finds-after-review](import-finds-after-review.md) |
+| `TestLateRecordOfTheLostBaseBeginsNoSecondTakeover`, `TestUploadThatDeletesItsFileSurvivesAKillOnADiskThatRefusesWrites`, `TestVersionOfARestoredStoreFollowsItsIncrementAfterTheClockIsSetBack` | [promise-check-of-0.5.0](../promise-check-of-0.5.0.md#open) |
 | `TestRestoredBaseAddsAReturnedRequestToItsOwn` | [relay-drops-request-of-lost-base](relay-drops-request-of-lost-base.md) |
 | `TestBaseRecognizesItsRecordAfterManyFailedStarts` | [restart-loop-makes-base-hold-files](restart-loop-makes-base-hold-files.md) |
 | `TestUnloadedFileSurvivesACrashOfTheBase` | [field-test-bundles-and-contacts](../field-test-bundles-and-contacts.md) |
@@ -165,9 +166,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | Relays see file sizes | F11 | The format [has no padding](../../docs/security.md#what-sizes-reveal), so there is no expected size. |
 | A kill within a second of a refused `send`, with over 500 refusals | J2 | None was written. |
 | A restored station with thousands of pending files; a power cut with an unsynced source or a `crypt` remote; omitted recipients of a push | | These remainders of fixes were found by reading or in single probes. |
-| A node that is killed on a full disk | | `roletest` requires a clean shutdown, and no script was written. |
 | A relay is unlisted | L5 | No message can reach a base on another machine from a relay that was enrolled alone and never ran. |
-| A random check fails | | [The causes](random-check-failures-522b87e.md) must be found first. |
 
 ## Limits of these tests
 

@@ -1,5 +1,7 @@
 # Random checks that failed at 522b87e (partly open)
 
+[The check of release 0.5.0](../promise-check-of-0.5.0.md#the-failures-of-522b87e) ran these seeds again.
+
 All of these ran together on one busy 32-core machine. The 30-day run (seed 311) passed, and so did three upgrades under load from each of the three releases.
 
 ## The independent history check

@@ -104,3 +104,28 @@ func TestFileThatWasPendingAtARestoreIsArchivedOnANearlyFullDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestUploadThatDeletesItsFileSurvivesAKillOnADiskThatRefusesWrites(t *testing.T) {
+	knownbug.Expect(t, "base-kill-on-full-disk-forgets-uploads", "the file is not archived")
+	synctest.Test(t, func(t *testing.T) {
+		x, f := newMemoryFixture(t), newSource(1, "a", 10)
+		disk := x.fs.(*vfs.Memory)
+		x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
+		x.sendFiles(f)
+		x.closeStore()
+		disk.SetCapacity(1)
+		x.restartStore(setHook(func(n upload.Notification) error {
+			return errors.Join(disk.Remove(n.Destination), disk.SyncFileSystem("/"))
+		}))
+		synctest.Wait()
+		image := disk.Crash(nil)
+		disk.SetCapacity(1 << 30)
+		image.SetCapacity(1 << 30)
+		x.closeStore()
+		x.fs = image
+		x.restartStore(setHook(func(upload.Notification) error { return nil }))
+		if synctest.Wait(); !x.isDurablyArchived(f) {
+			t.Error("the file is not archived")
+		}
+	})
+}

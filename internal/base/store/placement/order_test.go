@@ -6,6 +6,7 @@ import (
 
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/knownbug"
 	"courier/internal/storage/history"
 )
 
@@ -47,5 +48,14 @@ func TestLateResendKeepsNoNewerVersionFromItsPath(t *testing.T) {
 	secondResend := &history.Entry{ID: manifest.FileID{Sequence: 4}, ResendOf: manifest.FileID{Sequence: 3}, Outcome: history.Late}
 	if decision := Decide(Input{Knowledge: &Knowledge{}, IsRunOrderAwaited: isNeverAwaited, Candidate: newest, Latest: old, Competitors: []*history.Entry{old, secondResend}}); decision != TakePath {
 		t.Errorf("the decision is %d, expected %d", decision, TakePath)
+	}
+}
+
+func TestVersionOfARestoredStoreFollowsItsIncrementAfterTheClockIsSetBack(t *testing.T) {
+	knownbug.Expect(t, "increment-outranks-version", "the increment is newer")
+	increment := &history.Entry{ID: manifest.FileID{Sequence: manifest.FirstPartSequence}, Version: 2*restoredVersionGap + 5, AcceptedAt: 9}
+	version := &history.Entry{ID: manifest.FileID{Sequence: 3}, Version: increment.Version + 1, AcceptedAt: 8}
+	if Order(compareRuns).IsNewer(increment, version) {
+		t.Error("the increment is newer, expected the version")
 	}
 }

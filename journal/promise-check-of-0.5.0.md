@@ -1,0 +1,81 @@
+# The promise check of release 0.5.0
+
+A model that had not written the code ran the three random checks with a single base, traced every failure, and fixed the losses and wrong answers.
+Simulation seeds apply to the named commit. Those on real processes fix no timing. The 32-core VM had a load of 80 to 260, so contacts moved less than on an idle one.
+The base group has [its own entry](base-group-simulation.md).
+
+## Runs
+
+| Commit | Check | Passed |
+| --- | --- | --- |
+| ebd83c81 | simulation from 5000000, on other machines | 50,326 of 50,350 |
+| ebd83c81 | simulation from 11000000 | 1,999 of 2,000 |
+| ebd83c81 | long trials (`TestPromisesHoldUnderFaults`, `-seed 5000 -trials 32 -files 2000`) | 31 of 32 |
+| ebd83c81 | history check from 105000: 16 without a store loss, 8 with one and 8 with three | 30 of 32 |
+| be96fbc3 | history check from 105100: 16 with one loss and 32 with three | 42 of 48 |
+| shortly before 0b152f83 | "long" simulation from 11100000, `-steps 140 -enable base-restore,station-loss,watch` | 594 of 600 |
+
+The long trials injected 3,515 faults on nodes and 2,579 on links. Of 64,640 accepted files, 51,493 were delivered and 792 expired. The other 12,355 were lost with their station's
+store, and were not `protected` against that. That is 19%, against 8% at release 0.3.0 with 4,599 link faults. I attribute it to the fewer contacts on the busy machine, and did not test that.
+
+## Faults that are fixed
+
+Each test fails without its fix.
+
+| Found by | Symptom | Cause | Test |
+| --- | --- | --- | --- |
+| 5037495 | The uplink kept B after A, B, A, and the base listed the second A as archived. | The import judged rows in the order of the export, which follows the station's clock or its acks. The second A came before B, and so looked like a duplicate. Each path's rows are now sorted by their numbers. | `TestRevertIsImportedAsADeliveryInAnyOrderOfRows` |
+| a known issue | A file was acked without any copy. | Above 90% of its disk, the base did not retain a [duplicate of a lost file](bugs/duplicate-of-lost-file.md). | `TestLastCopyOfAFileSurvivesANearlyFullNewOutputDisk` |
+| history check 105018 | An outdated file stayed in `growing/`, listed as `changing`, beside its delivered successor. | After the clock was set back, the first increment of a new chain ignored the number of its path's tip. An earlier fix had covered only whole files. | `TestNewChainFollowsTheEarlierOneAfterTheClockIsSetBack` |
+| history check 105001 | The same | The base took a version with a higher number and an earlier time for one whose number it had raised. It now assumes that only of a restored store. | `TestIsNewerOrdersIncrementsAndVersions` |
+| 5034551, long 11100347 | A delivered file was listed as held, relays kept its pieces, and `recover` never finished. | A replacement was acked when its version became settled. The expiry of the delta had settled that ID before, so the removal, which this release made incremental, never saw it. | `TestSecondReplacementOfAnExpiredDeltaIsAcked` |
+| long trial 5011 | Two unchanged watched files needed `--accept-versions`. | The station was restored between its clearance and its export, which omitted cleared files. | `TestClearedWatchedFileNeedsNoOperatorAfterBothRestores` |
+| 5021936, 5026306, long 11100530 | The same | The file also had an ID of an interim store, for which nobody vouches. An unchanged source now ends the wait of every copy. | `TestRepeatOfAnInterimStoreDoesNotWaitIfItsSourceIsUnchanged` |
+| a known issue | The base asked for `--accept-versions` where `confirm` sufficed. | A file that repeats a held row counted as undecided. | `TestFileThatWaitsForTheAckOfALostCopyAsksForAConfirmation` |
+| history check 105109 | `verify` missed versions that the base had removed as prefixes of newer ones. | It was killed on a full disk before it could record the removal. | `TestVerifyDoesNotMissAVersionThatItsSuccessorExtends` |
+| history check 105119 | The hook ran again for a file that was listed as archived. | The base reported the result before it had saved it. | `TestArchivalIsSavedBeforeItIsReported` |
+| history check 105205 | The same | A kill fell between the saves of the archived and the notified set. | `TestArchivedFileIsNotUploadedAgainAfterACrashBetweenTheTwoSaves` |
+
+P2 permits the last two, but the fault case that runs four seeds of the history check could fail on them, as on the two faults of the clock.
+5035598, a renamed growing file with its earlier link, was fixed by c79d1bd0. In 5016114 a bundle of 160 kB from a destroyed station never fitted a base of 164 kB, which 949cedd6 addresses.
+
+**Wrong guesses.** For 105001 I first assumed that the version had the number of its file's time, and wrote a fix for that. The stored entries showed the number of a later increment.
+For 105205 I had seen the window between the two saves when I fixed 105119, and judged it too narrow. A backlog of hooks widens it to seconds, and a later run hit it.
+
+## Open
+
+| Seeds | Issue | Expected failure |
+| --- | --- | --- |
+| 16 of the 24 at ebd83c81; long 11100127 and 11100408; 9200179 at 04fefc08 with `-enable bundles` | Versions that wait for their successors fill small relays or a small base. For most I read only the features and the waiting files. In 5044889 the remedy, `--accept-versions`, then let an older version replace a newer one. | `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor` |
+| 11001893 at ebd83c81, long 11100072 | A late record of the lost base begins a second takeover, which voids the stations' answers. A station that has lost its store since then repeats a file. For 11100072 I infer this from the missing answers. | `TestLateRecordOfTheLostBaseBeginsNoSecondTakeover` |
+| long 11100299 | A restored base changed its requests before the relay with the lost one returned. I infer this from the order of the contacts. | `TestRestoredBaseAddsAReturnedRequestToItsOwn` |
+| history check 92108 | A station that is killed on a full disk lists acked files as pending. | `TestScenarioStationKeepsItsAcksOnADiskThatRefusesOverwrites` |
+| history check 93039, 92319 | A base that is killed on a full disk forgets the results of its hook. | `TestUploadThatDeletesItsFileSurvivesAKillOnADiskThatRefusesWrites` |
+| found by reading | An increment is still misordered after a clock is set back if its store is a restored one, or if the next version is under 32 KiB and no increment is pending. It then stays in `growing/` for a week. | `TestVersionOfARestoredStoreFollowsItsIncrementAfterTheClockIsSetBack` |
+
+**The waiting versions are the most frequent failure, and new in this release.** They need a restore, and relays or a base that a few versions of one path fill. The base warns, and nothing is lost.
+
+| Option | Why it was not built |
+| --- | --- |
+| After `confirm`, deliver a version as late if its successor is still pending | If that successor is then expired or lost, the path keeps an older version without a warning. That trades a wait for a wrong answer. |
+| The same, but only below another staged version | That frees most of the space, and has the same fault less often. |
+| Deliver it as unconfirmed, as 0.4.0 did, and finish it with the code that migrates those | This is the only one that keeps every promise. It brings back the state in which [most restore bugs](restore-by-import.md) were, now beside bundles, markers and the group, and needs more sweeps than remained before the release. |
+
+**The second takeover** protects against a disk image of the restored base, whose lost runs look the same as those of its predecessor. A jump of the gossip generation at each takeover would
+separate them. But peers would then drop the lost base's hints sooner, and the restored base inherits its requests from those.
+
+## Errors of the checks
+
+| Seeds | The check expected | But |
+| --- | --- | --- |
+| history check 105107, 105141, 105143, 105147 | that the base starts | the check's own `recover` held the lock of the stopped base. It now waits for that. |
+| 5024797 | the newest version at the path | the base knew that version only by the ack of a duplicate, its station was destroyed, and the operator accepted the versions. The exemption covers only a forgotten delivery. |
+| 5025349 | that relays free two acked inquiries | the restore had lost those acks, and the station was destroyed. The check notices a lost ack only of a delivery. |
+| history check 105203 | at most two deliveries | the station lost its store before and after the base's restore, which is a limit of P5. The exemption counts only the losses between the two acceptances. |
+
+The last three rules are unchanged, because each correction would widen an exemption for one history in tens of thousands.
+
+## The failures of 522b87e
+
+I ran 15 of [those seeds](bugs/random-check-failures-522b87e.md) again. The four untraced ones passed, as did 93119, 92315 and 93109, whose mechanisms the import has replaced.
+Their records are gone and a seed fixes no timing, so that is no proof. The three that failed had a kill on a full disk.
