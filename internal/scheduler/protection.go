@@ -124,7 +124,9 @@ func (s *Scheduler) findHopCount(relay fleet.NodeID) int {
 		profile := s.ledger.GetProfile(id)
 		return profile != nil && profile.Role == fleet.RoleRelay && slices.ContainsFunc(profile.Visits, isSelected)
 	}
-	switch {
+	switch profile := s.ledger.GetProfile(relay); {
+	case s.hopCounts != nil || profile == nil || profile.Role != fleet.RoleRelay:
+		return s.hopCounts[relay]
 	case hasVisit(relay, isBaseVisit):
 		return 1
 	case hasVisit(relay, func(visit custody.Visit) bool { return hasVisit(visit.Peer, isBaseVisit) }):

@@ -35,14 +35,14 @@ func (s *Scheduler) carriesForStation(station fleet.NodeID) bool {
 // carriesFor reports whether relay has a longer path to the base than this node, or has not used its own path between two
 // of their meetings while this node has. A hop count alone would trust a visit of the base for ever.
 func (s *Scheduler) carriesFor(relay fleet.NodeID, profile *custody.Profile) bool {
-	self := s.config.Self
-	if isShorterPath(s.findHopCount(self), s.findHopCount(relay)) {
+	ownHopCount, hopCount := s.findHopCount(s.config.Self), s.findHopCount(relay)
+	if isShorterPath(ownHopCount, hopCount) {
 		return true
 	}
 	if profile.VehicleKind == fleet.KindGateway { // Its callers would adopt all its stations during each outage.
 		return false
 	}
-	uploadTime := findLastVisitEnd(profile, func(visit custody.Visit) bool { return isBaseVisit(visit) || s.isCloser(visit.Peer, relay) })
+	uploadTime := findLastVisitEnd(profile, func(visit custody.Visit) bool { return s.isCloserVisit(visit, hopCount) })
 	firstMeetingTime, lastMeetingTime := fleet.Time(math.MaxInt64), fleet.Time(math.MinInt64)
 	for _, visit := range s.profile.Visits {
 		if visit.Peer == relay && getVisitEnd(visit) > uploadTime {
@@ -52,8 +52,13 @@ func (s *Scheduler) carriesFor(relay fleet.NodeID, profile *custody.Profile) boo
 	baseVisitTime := findLastVisitEnd(&s.profile, isBaseVisit)
 	return slices.ContainsFunc(s.profile.Visits, func(visit custody.Visit) bool {
 		isBetween := visit.Peer != relay && getVisitEnd(visit) >= firstMeetingTime && visit.Start <= lastMeetingTime
-		return isBetween && (isBaseVisit(visit) || s.isCloser(visit.Peer, self) || findLastVisitEnd(s.ledger.GetProfile(visit.Peer), isBaseVisit) > baseVisitTime)
+		return isBetween && (s.isCloserVisit(visit, ownHopCount) || findLastVisitEnd(s.ledger.GetProfile(visit.Peer), isBaseVisit) > baseVisitTime)
 	})
+}
+
+// isCloserVisit reports whether the peer of visit is the base, or has a shorter path to it than hopCount.
+func (s *Scheduler) isCloserVisit(visit custody.Visit, hopCount int) bool {
+	return isBaseVisit(visit) || isShorterPath(s.findHopCount(visit.Peer), hopCount)
 }
 
 // findLastVisitEnd returns the latest end of a selected visit of a relay, or 0. profile may be nil.
