@@ -94,7 +94,7 @@ type overtakenExpiries struct {
 
 // addOvertakenExpiries moves those files from the expired to the delivered totals of status.
 func (s *Service) addOvertakenExpiries(status *api.Status) {
-	files := custody.NewIDSet(s.store.ListOvertakenDeferrals()...)
+	files := custody.NewIDSet(s.store.Deferrals().ListOvertaken()...)
 	s.Node.WithState(func(state *node.State) { files = files.Union(state.Ledger.ListOvertakenExpiries()) })
 	o := &s.overtaken
 	o.mutex.Lock()

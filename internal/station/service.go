@@ -159,7 +159,7 @@ func (s *Service) Run(ctx context.Context) {
 		group.Go(func() { watcher.Run(ctx) })
 	}
 	group.Go(func() { s.recoverUnwatched(ctx) })
-	group.Go(func() { s.store.LoadUnpublishedExpiries(ctx) })
+	group.Go(func() { s.store.Deferrals().LoadEntries(ctx, s.store.Finder) })
 	group.Go(func() { s.publishExpeditedFiles(ctx) })
 	context.AfterFunc(ctx, s.sourceFS.StopWaiting)
 	group.Go(func() { repeatEverySecond(ctx, func() { s.checkRefusedSources(ctx) }) })

@@ -323,7 +323,7 @@ func (s *Station) settleSource(src *source) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if isRecorded {
-		s.noteUnpublishedExpiry(&entry)
+		s.deferrals.NoteEntry(&entry)
 	}
 	switch current := s.sources.Get(src.ID); {
 	case current == nil:

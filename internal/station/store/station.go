@@ -29,6 +29,7 @@ import (
 	"courier/internal/format/piece"
 	"courier/internal/station/spool"
 	"courier/internal/station/store/backlog"
+	"courier/internal/station/store/deferral"
 	"courier/internal/station/store/directory"
 	"courier/internal/station/store/effort"
 	"courier/internal/station/store/exports"
@@ -115,6 +116,7 @@ type Station struct {
 	backlog        *backlog.Backlog
 	members        memberTable
 	exports        *exports.Table
+	deferrals      *deferral.Tracker
 	legacyBases    *legacybasis.Files
 
 	// Acceptance.
@@ -171,12 +173,10 @@ type Station struct {
 	intake            quota.IntakeMeter
 	// committingCount counts the reservations of the small files that are read and not yet durable.
 	committingCount int
-	// unpublishedExpiries has the files that the history has as expired and the ledger did not.
-	unpublishedExpiries []manifest.FileID
-	waiters             quota.Waiters
-	stalled             stalledFiles
-	deltas              deltaTable
-	copies              copyTable
+	waiters         quota.Waiters
+	stalled         stalledFiles
+	deltas          deltaTable
+	copies          copyTable
 }
 
 var _ piece.Source = (*Station)(nil)
@@ -228,6 +228,7 @@ func Open(options Options) (*Station, error) {
 		lostSources:       map[manifest.FileID]*source{},
 		shrunkSpools:      map[string]*spoolFile{},
 		deltas:            newDeltaTable(),
+		deferrals:         deferral.NewTracker(options.HasExpiry, options.IsDelivered),
 		copies:            newCopyTable(),
 		tips:              tips.NewCache(options.FS, filepath.Join(options.Directory, tipDirectoryName), options.Now),
 	}

@@ -6,6 +6,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/station/store/backlog"
+	"courier/internal/station/store/deferral"
 	"courier/internal/station/store/exports"
 	"courier/internal/storage/history"
 )
@@ -38,3 +39,6 @@ func (s *Station) History() HistoryView { return s.history }
 
 // Exports returns the payloads with rows for a restored base.
 func (s *Station) Exports() *exports.Table { return s.exports }
+
+// Deferrals returns the expiries that the ledger lacks.
+func (s *Station) Deferrals() *deferral.Tracker { return s.deferrals }

@@ -1,4 +1,4 @@
-package store
+package lookup
 
 import (
 	"context"
@@ -12,16 +12,16 @@ var expiryFilter = history.Filter{IsExpired: true, SkipsVersionLookup: true}
 
 // ListExpired visits the files that were expired, of which some may have been delivered nevertheless.
 // It holds no lock during visit, and stops at visit's first error.
-func (s *Station) ListExpired(ctx context.Context, visit func(*File) error) error {
-	return s.history.Scan(ctx, expiryFilter, func(entry *history.Entry) error { return visit(s.DescribeSettled(entry)) })
+func (f *Finder) ListExpired(ctx context.Context, visit func(*File) error) error {
+	return f.options.History.Scan(ctx, expiryFilter, func(entry *history.Entry) error { return visit(f.DescribeSettled(entry)) })
 }
 
 // ListExpiredExcept returns the expired files that known lacks. It does no I/O if known has the whole history.
-func (s *Station) ListExpiredExcept(known custody.IDSet) (ids []manifest.FileID, err error) {
-	if s.history.GetTotal(history.Expired).FileCount == 0 || s.history.CollectIDs().Subtract(known).IsEmpty() {
+func (f *Finder) ListExpiredExcept(known custody.IDSet) (ids []manifest.FileID, err error) {
+	if f.options.History.GetTotal(history.Expired).FileCount == 0 || f.options.History.CollectIDs().Subtract(known).IsEmpty() {
 		return nil, nil
 	}
-	err = s.history.Scan(context.Background(), expiryFilter, func(entry *history.Entry) error {
+	err = f.options.History.Scan(context.Background(), expiryFilter, func(entry *history.Entry) error {
 		if !known.Contains(entry.ID) {
 			ids = append(ids, entry.ID)
 		}
@@ -31,10 +31,10 @@ func (s *Station) ListExpiredExcept(known custody.IDSet) (ids []manifest.FileID,
 }
 
 // SelectDelivered returns the files among ids that the history has as delivered.
-func (s *Station) SelectDelivered(ids custody.IDSet) (custody.IDSet, error) {
+func (f *Finder) SelectDelivered(ids custody.IDSet) (custody.IDSet, error) {
 	var deliveredIDs []manifest.FileID
 	for id := range ids.All() {
-		if entry, err := s.history.GetEntry(id); err != nil {
+		if entry, err := f.options.History.GetEntry(id); err != nil {
 			return custody.IDSet{}, err
 		} else if entry != nil && entry.Outcome == history.Delivered {
 			deliveredIDs = append(deliveredIDs, id)
