@@ -13,6 +13,28 @@ import (
 	"courier/internal/node"
 )
 
+// A standingSearch is the last result for one pattern. With it, the search after a contact opens only new catalogue records.
+type standingSearch struct {
+	// examined are the files that were ordinary and pending. Their paths and times never change.
+	examined custody.IDSet
+	// matches are pending, and include files that are not in examined.
+	matches custody.IDSet
+}
+
+// repeat returns the result for l, which must have the filter of the previous search.
+func (previous standingSearch) repeat(l *undeliveredList) standingSearch {
+	usual := l.view.CollectOrdinaryIDs().Subtract(l.omitted).Subtract(l.collectUnusualIDs())
+	known := previous.examined.Intersect(usual)
+	l.omitted = l.omitted.Union(known)
+	var ids []manifest.FileID
+	for file := range l.iterateAll {
+		if file.isPending() {
+			ids = append(ids, file.ID)
+		}
+	}
+	return standingSearch{usual, previous.matches.Intersect(known).Union(custody.NewIDSet(ids...))}
+}
+
 // applyStandingPatterns gives each station its patterns, and requests the known matches by ID, which
 // also reaches the relays, which cannot read patterns. It returns those matches. The caller holds
 // requestMutex.
@@ -22,20 +44,19 @@ func (s *Service) applyStandingPatterns() (custody.IDSet, error) {
 		return custody.IDSet{}, err
 	}
 	patterns = slices.DeleteFunc(patterns, func(selector selectorRequest) bool { return !selector.isStanding() })
-	var ids []manifest.FileID
+	var matches custody.IDSet
+	searches := map[string]standingSearch{}
 	for _, pattern := range patterns {
 		filter, err := pattern.ParseFilter()
 		if err != nil {
 			return custody.IDSet{}, err
 		}
 		filter.Station = pattern.station
-		for file := range s.readUndelivered(filter).iterateAll {
-			if file.isPending() {
-				ids = append(ids, file.ID)
-			}
-		}
+		key := string(pattern.sealed.SealedToBase)
+		searches[key] = s.standingSearches[key].repeat(s.readUndelivered(filter))
+		matches = matches.Union(searches[key].matches)
 	}
-	matches := custody.NewIDSet(ids...)
+	s.standingSearches = searches
 	var stations []fleet.NodeID
 	s.Node.WithState(func(state *node.State) {
 		for id, profile := range state.Ledger.Profiles() {
