@@ -23,7 +23,8 @@ that serves another station, and a reassigned vehicle brought no ack. They have 
 
 On three seeds each of `shared` and `gateways`, `byte_p99` changed by -2.4 to +1.0%, and `govan` was identical.
 
-A contact thus has 17 kB more when there is news. A repeated one compares eight digests instead of one.
+A contact thus has 17 kB more when there is news. A repeated one has 0.8 kB, and a real relay with every ack of 500 stations [stays within 128 MiB](relay-under-uneven-load.md).
+A base with 1,000 contacts at once peaks at 537 MiB.
 
 ## Options that lost
 
@@ -37,6 +38,7 @@ None was built.
 
 - The first form counted only the base and closer relays as a node's own way out. In a chain of three whose first two had once met the base, all three have one hop, so the second never carried for the first. A relay that met the base
   more recently now counts too (`TestRelayServesEveryStationBehindItAfterAVisitOfItsOwn`).
+- It also searched the whole fleet for hop counts after each new profile of a peer, which took 3% of a simulation.
 - By the same rule a vehicle would adopt all stations of a gateway whose uplink is down. Gateways are exempt.
 
 ## What remains

@@ -54,6 +54,10 @@ A quarter of `regional`, with one day of files and the new seeds 71 to 73, on on
 | **with it** | 288, 393, 266 | 26,135, 28,113, 26,089 | 67,223, 66,454, 69,051 | 77, 77, 65 |
 | and no backup with a gain below 0.001 | 223, 315, 217 | 27,944, 30,260, 26,047 | 67,103, 66,093, 68,931 | 42, 47, 37 |
 
+`count` has few large files, and gains only memory: 4.7 to 3.8 GB. With all acks on every relay and the collector's lower target, it needs 667 instead of 497 CPU s.
+
+`protocol-bound` for two weeks (14.0 million files, seed 51) took 241 s, 505 CPU s and 6.3 GB on an idle VM with 8 cores, which meets its aim.
+
 ## What lost
 
 - **A least gain for backups** (the last row above; one line, not committed). It removes 42% of the copies between relays but only 20% of the CPU, and costs 7% of the median in two fleets. These fleets' tail is the night, so they cannot show what it costs under losses.
