@@ -37,11 +37,41 @@ Two million files on tmpfs were accepted at 6,800 a second, with a peak of 228 M
 Of the scanning goroutine's 17 s of CPU, 7 went to the birth time of each recent file and 4 to the ignore patterns. The first is now sampled, and the second mostly ends at one byte; the scan was not timed again.
 Ten million have not been run, because they need over 15 GB.
 
+## Millions of files in one directory
+
+A scan held a directory's sorted entries and its whole index row. With 3 million files in one, the station had reached 1,015 MiB when I stopped it, at 2,998,274 accepted files.
+The file system lists names in no useful order, so some bounded form of sorting is needed. Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| the order of `readdir`, cut at names whose hash ends in zeros | One pass. But each new or deleted boundary hides the index entries behind it, and those files are hashed again. |
+| one pass for each range of hashes | Files are accepted in a random order. A random row costs SQLite 41 us, and the ID ranges of a day fragment. |
+| an external sort | 250 MB of writes to flash in each scan of ten million names |
+| **one pass for each range of names** | chosen |
+
+A pass keeps the names of its range packed, at 6 bytes beside their characters, up to 16 MiB. If they do not fit, it keeps only samples, whose quantiles give the next ranges.
+That rule is recursive, so a directory that grows during a scan needs no other. The entries thus arrive in the same order as before, and a directory that fits is read once.
+
+The index has a row for each *part* of up to 32,768 names. The boundaries are stored, because computed ones would move whenever the oldest files are purged. A part that overflows is cut in
+the middle: a cut at the limit would shed a part of one name for each new file. The second half inherits the row, the watermark and the counts of unoffered files, so a split hashes no file again.
+Reading the code exposed another case: one new file in each of a thousand large directories kept all their rows in memory until its task ended. Waiting listings now hold 262,144 entries at most.
+
+| 128-byte files on tmpfs, one run each on a busy VM | peak RSS in MiB | us of CPU a file |
+| --- | --- | --- |
+| 3 million in one directory, before | 1,015 | 96 |
+| the same with a window of 24 MiB | 254 | 71 |
+| with 16 MiB, shorter names and the default settle time, whose scans count too | 238 | 94 |
+| 3 million, uneven: half in one directory, three priorities | 254 | 96 |
+| 6 million, uneven | 254 | 96 |
+
+**The price is quadratic:** ten million names of 20 bytes need about 20 passes in each scan. That size was not run in one directory. With 3 million, a station without new files used 32% of a core over two minutes
+soon after a restart. My first rule for the number of ranges counted samples instead of bytes, and recursed without end at the tests' small limits.
+
 ## What still grows
 
 - **Failed files** stay tracked. [Refused ones](station-bundles.md#memory-that-still-grew-with-the-backlog) are counted beyond 32,768.
 - **Files on FAT** keep their verifications in memory. Files on tmpfs did too at first, because a write through a mapping changes no stamp there. A scan now
   hashes a sixteenth of the indexed ones, chosen by fingerprint, which needs no state.
-- **One directory** is listed whole, at about 200 bytes an entry.
+- **A data set** keeps the path of each member in memory while its marker is accepted, and **`send`** lists each directory whole, in the command.
 - While files are deferred, `files` does not name them, `status` counts them as changing, and no day from the oldest on is complete.
 - A scan costs about 6 us a file in `lstat`, so ten million files take a minute in every five. Only change notifications would avoid that.

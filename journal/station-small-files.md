@@ -80,6 +80,27 @@ refusals, lets unreadable files block the good ones. Forgetting them spends each
 
 A search for one name reads only the table of names, at 0.13 to 0.17 s for a million files instead of 0.5. Most of that is reading pages.
 
+## Uneven load, and rsync on three machines
+
+`LAYOUT=uneven` gives lognormal sizes, three priorities, and directories from half of all files down to one. It costs nothing measurable: 28,004 files a second against 28,435 over two hops, on four cores of an idle VM.
+Acceptance took 1.9 to 2.1 s, the relay 0.4 s and the base 4.5 to 5.0 s.
+
+| machine | courier | `rsync -a` | rsync's us of CPU a file |
+| --- | --- | --- | --- |
+| that VM, three trials | 26,613 to 28,949 | 10,389 to 12,641 | 107 to 128 |
+| the same, uneven | 26,999 to 29,361 | 10,100 to 11,544 | 122 to 138 |
+| [an earlier idle VM](bursts.md#beside-rsync-in-one-run), with an earlier courier | 21,707 to 24,141 | 22,699 to 25,471 | |
+| a load average of 170 to 200, one trial: uniform; uneven | 10,222; 6,804 | 12,779; 12,462 | 61; 63 |
+
+The first two rows are 2.3 to 2.9 times rsync, but **I do not count the aim as met.** rsync took twice the CPU time there that it takes elsewhere, and I did not find why. Against its best rate, courier is 1.2 times as fast.
+Twice that rate allows 4.1 s, which the base alone exceeds. Acceptance keeps its four cores about 85% busy, and its profile is flat: 29% reads the sources, 19% is the version table and 10% allocates. I changed nothing there.
+
+## Files of 1.5 MB
+
+Accepting 1 GB of incompressible files had become slower than in release 0.4.0, with 455 to 555 commits instead of about 160. Four coders held 120 MiB of the budget only to sample the chunks, which left 8 MiB to the files
+that wait for a commit. A floor of 20 or 32 MiB for those gave 344 or 215 commits, but 32 would take a coder from compressible content. A chunk that no method would try now takes no coder, which gives 289 commits and the same payloads.
+On an idle VM, acceptance took 0.78 to 0.87 s instead of 1.22 to 1.34. Those two builds also differ in other changes.
+
 ## Wrong guesses
 
 - I took `isNoise` for a victim of disabled store bypass. That was not the case, and counting from registers gained little.
@@ -98,5 +119,6 @@ sources in memory. `history.log` is the authority from which its table is rebuil
 - **Compressible files cost more:** about 35 us more for 1 kB of text, and 350 us more for 1 kB of samples, whose trials of array formats dominate. A burst could reuse its last guess, but a lost copy keeps its ID only if its payload can be reproduced.
 - **A scan is one goroutine,** which limits a watch to about 30,000 new files a second. A tree with two files in each directory takes twice the CPU time.
 - **Files that were accepted under 0.4.0** still have a source of 640 bytes each. Relays hold their pieces under their own IDs, and their spool files are no batches.
-- **`store.Station` still has 286 methods, against 298 before.** The disk's space, the claims of refused files, the numbers of parts and the basis files of 0.2.0 now have types of their own. Kept copies, deltas, resends and reviews share the
-  graph of sources and its mutex.
+  300,000 of them peak at 395 MiB after the upgrade, against 382 at a start of 0.4.0. Rewriting them as members would lower that only after the first start, which must read `index.log`, and would give up the pieces on relays.
+- **`store.Station` still declares 257 methods, against 298 before.** `lookup`, which it embeds, has the queries that only read. `exports` and `deferral` have their own locks. Kept copies, deltas, resends and reviews
+  change the graph of sources under one mutex, so a move would only export that mutex.
