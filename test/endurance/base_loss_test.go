@@ -77,6 +77,9 @@ func (d *deployment) recoverBase(backlog []*recording, flags ...string) {
 			return "the operator is absent"
 		}
 		approvedSteps := "resume,resend,accept-history"
+		if hasRelease(d.getStatus(d.station).Version, "0.4.0") {
+			approvedSteps += ",accept-versions" // That release sends no rows.
+		}
 		for _, relay := range d.relays {
 			if !relay.lastBaseVisitAt.After(startedAt) {
 				approvedSteps = "resend" // The explanations of the others ask the operator to wait for that relay.

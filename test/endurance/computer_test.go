@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -14,7 +15,7 @@ import (
 
 const (
 	stationName = "volcano"
-	// releaseRelayName starts with -release-binary.
+	// releaseRelayName starts with -release-binary by default.
 	releaseRelayName = "truck-4"
 )
 
@@ -45,7 +46,7 @@ func (d *deployment) installComputer(name, role string) *computer {
 	directory, err := os.MkdirTemp(d.directory, name+"-")
 	d.requireSuccess(err)
 	c := &computer{Node: clitest.OpenNode(d, name, filepath.Join(directory, "node")), role: role, installedBinary: clitest.GetBinary(d)}
-	if name == releaseRelayName && *releaseBinary != "" {
+	if *releaseBinary != "" && regexp.MustCompile(*releasePattern).MatchString(name) {
 		c.installedBinary = *releaseBinary
 	}
 	hookPath, err := filepath.Abs("../../packaging/upgrade-hook.sh")

@@ -22,7 +22,8 @@ var (
 	seed            = flag.Uint64("seed", 0, "seed of the workload, the contacts and the incidents; 0 skips the test")
 	dayCount        = flag.Int("days", 30, "minimum number of emulated days on which the instruments write")
 	incidentPattern = flag.String("incidents", "", "regular expression that selects incidents by name")
-	releaseBinary   = flag.String("release-binary", "", "absolute path of release 0.4.0, which one relay runs until it is upgraded")
+	releaseBinary   = flag.String("release-binary", "", "absolute path of release 0.4.0, which some nodes run until they are upgraded")
+	releasePattern  = flag.String("release-nodes", releaseRelayName, "regular expression that selects the nodes that start with -release-binary")
 )
 
 const (

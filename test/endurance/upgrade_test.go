@@ -82,6 +82,7 @@ func (d *deployment) pushFaultyUpgrade() {
 	first, second := d.pushBinary(d.writeProgram("faulty", script))
 	relay := d.relays[slices.IndexFunc(d.relays, func(c *computer) bool { return c.Name == first.AwaitedNodes[0] })]
 	d.faultyBinaryUser = relay
+	expectedVersion := d.getStatus(relay).Version // The push has not left the base.
 	d.waitForResult(first, api.PushFailed)
 	d.waitForResult(second, api.PushAbandoned)
 	before := d.getStatus(relay).Totals
@@ -91,7 +92,7 @@ func (d *deployment) pushFaultyUpgrade() {
 			before = api.Traffic{}
 		}
 		hasCarried := status.Totals.SentPayloadBytes > before.SentPayloadBytes && status.Totals.ReceivedPayloadBytes > before.ReceivedPayloadBytes
-		if !hasCarried || !hasRelease(status.Version, version.Release) {
+		if !hasCarried || status.Version != expectedVersion {
 			return fmt.Sprintf("it runs %s with the traffic %+v", status.Version, status.Totals)
 		}
 		return ""
