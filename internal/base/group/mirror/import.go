@@ -144,10 +144,16 @@ func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex u
 		if err := m.saveNeed(needsChanges, imported.index); err != nil {
 			return err
 		}
-		if err := run.reviewOwnNames(header.changeRecords, own.need == needsEverything && own.attemptedIndex > 0); err != nil {
-			return err
+		removed, err := run.reviewOwnNames(header.changeRecords, own.need == needsEverything && own.attemptedIndex > 0)
+		if err == nil {
+			err = run.copyEntries(ctx, entries, run.noteEntry)
 		}
-		return run.copyEntries(ctx, entries, run.noteEntry)
+		for _, n := range removed {
+			if err == nil && !run.supplied[hashName(n)] {
+				err = run.copyOtherEntry(&entry{kind: entryRemoved, name: n})
+			}
+		}
+		return err
 	})
 	if err == nil {
 		err = run.supplementContent(ctx, afterIndex, imported.checkpoint)

@@ -39,6 +39,20 @@ func (m *machine) interruptCopies(interrupt func(*run), afterRun func()) {
 	}
 }
 
+// copyUntilExists starts m, and kills it once it has path.
+func (m *machine) copyUntilExists(path string) {
+	m.beforeMutation = func(r *run, _ vfs.Op, _ string) {
+		if _, err := m.disk.Stat(path); err == nil {
+			r.isKilled.Store(true)
+		}
+	}
+	m.start()
+	waitUntil(m.t, "the member has "+path, m.run.Load().isKilled.Load)
+	requireSuccess(m.t, m.disk.SyncFileSystem("/"))
+	m.cutPower(nil)
+	m.beforeMutation = nil
+}
+
 func deliverSmallFiles(t *testing.T, count uint64, disks ...vfs.FS) {
 	for _, disk := range disks {
 		requireSuccess(t, vfs.WriteFileAtomic(disk, "/store/state", []byte("state"), 0o600))
@@ -131,19 +145,10 @@ func TestResumedCopyUpdatesTheFilesOfItsFirstAttempt(t *testing.T) {
 	replaced := w.machines[2]
 	replaced.cutPower(nil)
 	replaced.disk = newDisk(t)
-	replaced.beforeMutation = func(r *run, _ vfs.Op, _ string) {
-		if _, err := replaced.disk.Stat("/work/growing/file"); err == nil {
-			r.isKilled.Store(true)
-		}
-	}
-	replaced.start()
-	waitUntil(t, "the copy has made its link", replaced.run.Load().isKilled.Load)
-	requireSuccess(t, replaced.disk.SyncFileSystem("/"))
-	replaced.cutPower(nil)
+	replaced.copyUntilExists("/work/growing/file")
 	for _, disk := range []vfs.FS{w.fs, expected} {
 		requireSuccess(t, disk.Remove("/work/growing/file"), disk.Remove("/work/output/0/0"), deliverFile(disk, "/work/output/1/1", 2, []byte("newer")))
 	}
-	replaced.beforeMutation = nil
 	replaced.start()
 	w.compareFiles(expected)
 	walkFiles(replaced.disk, layout.SetAsideDirectory, func(path string, _ fs.FileInfo) { t.Errorf("%s exists, expected nothing to be set aside", path) })
@@ -242,5 +247,30 @@ func TestSecondSupplementRepeatsNoFileThatAnUplinkHasTaken(t *testing.T) {
 	w.waitUntilCurrent(added)
 	if added.beforeRequest(); count.Load() != 1 {
 		t.Errorf("%s has appeared %d times, expected once", path, count.Load())
+	}
+}
+
+// The source has moved an older version out of the way of a delivery, so its change log has a removal of that path.
+func TestResumedCopyKeepsAFileThatHasDisplacedAnOccupant(t *testing.T) {
+	const path = "/work/output/file"
+	for _, isTakenAtSource := range []bool{false, true} {
+		w := newWorld(t)
+		w.elect(w.machines[1])
+		requireSuccess(t, deliverFile(w.fs, path, 1, []byte("older")))
+		w.waitUntilCurrent(w.machines...)
+		requireSuccess(t, w.leader.disk.Remove(path), deliverFile(w.fs, path, 2, []byte("newer"), vfs.RenameDescription{OccupantPath: "/work/versions/1", OccupantBytes: 5}))
+		w.waitUntilCurrent(w.machines...)
+		replaced := w.machines[2]
+		replaced.cutPower(nil)
+		replaced.disk = newDisk(t)
+		replaced.copyUntilExists(path)
+		if isTakenAtSource {
+			requireSuccess(t, w.machines[0].disk.Remove(path))
+		}
+		replaced.start()
+		w.waitUntilCurrent(replaced)
+		if content, err := vfs.ReadFile(replaced.disk, path); string(content) != "newer" {
+			t.Errorf("isTakenAtSource=%t: %s has %q and the error %v, expected the newer version", isTakenAtSource, path, content, err)
+		}
 	}
 }

@@ -74,13 +74,14 @@ func (r *importRun) listDelivered() {
 }
 
 // reviewOwnNames fills isOwnName from the records of an export's changes. isResumed reports an earlier attempt at a copy of
-// everything, which knew no commands. What that has placed, and the group has removed since, is in no entry of the export.
-func (r *importRun) reviewOwnNames(changeRecords [][]byte, isResumed bool) error {
+// everything, which knew no commands. What that has placed, and the group has removed since, is in no entry of the export,
+// so it returns those names, the children first.
+func (r *importRun) reviewOwnNames(changeRecords [][]byte, isResumed bool) (removed []name, err error) {
 	isRemoved := map[name]bool{}
 	for _, record := range changeRecords {
 		changes, err := decodeChanges(record)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, c := range changes {
 			area := r.layout.findArea(c.name)
@@ -97,12 +98,10 @@ func (r *importRun) reviewOwnNames(changeRecords [][]byte, isResumed bool) error
 	}
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(isRemoved))) {
 		if isRemoved[n] {
-			if err := r.copyOtherEntry(&entry{kind: entryRemoved, name: n}); err != nil {
-				return err
-			}
+			removed = append(removed, n)
 		}
 	}
-	return nil
+	return removed, nil
 }
 
 // hasImportedOccupant reports whether n has a file that an import has placed without knowing its command.

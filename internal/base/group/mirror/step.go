@@ -48,7 +48,8 @@ func (s *step) addChange(n name, offset int64) {
 	c := change{s.index, s.command, n, offset}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if last := len(s.changes) - 1; last < 0 || s.changes[last].name != c.name || s.changes[last].index != c.index || s.changes[last].offset > c.offset {
+	if last := len(s.changes) - 1; last < 0 || s.changes[last].name != c.name || s.changes[last].index != c.index || s.changes[last].offset > c.offset ||
+		s.changes[last].offset == offsetRemoved { // A delivery follows the removal of its occupant.
 		s.changes = append(s.changes, c)
 	}
 }
