@@ -246,11 +246,16 @@ func (p *process) noteHookRun(path string) {
 	m.trial.archive.observeDeliveries()
 	tree := m.tree
 	if d := tree.byInode[tree.inodes[path]]; d != nil && m.trial.hasFeature(featureMovingHook) {
-		context.AfterFunc(cmp.Or(p.contacts.ctx, p.lifetime), func() {
+		excuse := func() {
 			if time.Since(startedAt) < maxFaultTime {
 				d.isTaken, tree.isTaken[d] = true, true
 			}
-		})
+		}
+		if term := p.contacts.ctx; term != nil {
+			context.AfterFunc(term, excuse)
+		} else { // The hook precedes the listener, which shows the end of the term.
+			excuse()
+		}
 	}
 }
 
