@@ -9,7 +9,17 @@ then packed several into one sentence. One cell of the known issues named eight 
 | Keep every rule, in plain sentences | Tried on the known issues, which grew from 1,938 to 2,159 words. |
 | **Keep what changes a user's decision or explains an output** | Chosen. Tuning constants stay beside their comments in the code, and stored formats in `docs/formats`. |
 
-A script looked up every name in backticks in the source, and found none that was outdated. The errors were in prose and in examples.
+**Result.** Without the measurements and the promises, the pages went from 31,579 to 25,125 words, and the design from 2,508 to 2,065. The aim was a quarter
+fewer, and this is a fifth. What remains is mostly reference tables and procedures. The format pages kept their 23,000 words, because a field cannot be left out.
+
+A script looked up every name in backticks in the source, and found none that was outdated. Running the examples and reading the encoders found these errors:
+
+- The examples of `simulate`, `emulate` and `compare` lacked the command that generates their scenario.
+- No page said that a first hook gets none of the files that were delivered before it.
+- The format pages omitted a third method of the improvement queue and two uses of the journal's bundle record, and still described a rule for a base of 0.2.0.
+  Two of them described the handshake, one without version 3.
+
+**A wrong guess.** I deleted the paragraph on copied marks as a rule for peers of 0.3.0, and restored it before the commit: the ledger still publishes those copies.
 
 ## Rules that left the manual
 
