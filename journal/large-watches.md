@@ -65,7 +65,7 @@ Reading the code exposed another case: one new file in each of a thousand large 
 | 6 million, uneven | 254 | 96 |
 
 **The price is quadratic:** ten million names of 20 bytes need about 20 passes in each scan. That size was not run in one directory. With 3 million, a station without new files used 32% of a core over two minutes
-soon after a restart. My first rule for the number of ranges counted samples instead of bytes, and recursed without end at the tests' small limits.
+soon after a restart, and 57% with the uneven 6 million. My first rule for the number of ranges counted samples instead of bytes, and recursed without end at the tests' small limits.
 
 ## What still grows
 
