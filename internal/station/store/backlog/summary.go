@@ -119,12 +119,19 @@ func (b *Backlog) listClusters(ids custody.IDSet, needsModTime bool) (clusters [
 // readCluster completes c.sizeBytes, and returns the first members of c. isComplete is false if rows have left the table.
 func (b *Backlog) readCluster(c *cluster) (named []directory.Entry, isComplete bool, _ error) {
 	for _, r := range c.dividedRuns {
-		entries, err := b.listEntries(r)
-		if len(entries) != r.count {
-			return nil, false, err
+		parts, sign := []run{r}, int64(1)
+		if end := r.firstIndex + r.count; 2*r.count > r.Count { // The rest of its batch has fewer rows.
+			parts, sign = []run{{r.batch, 0, r.firstIndex}, {r.batch, end, r.Count - end}}, -1
+			c.sizeBytes += r.PayloadBytes + r.SavedBytes
 		}
-		for index := range entries {
-			c.sizeBytes += getContentBytes(&entries[index])
+		for _, part := range slices.DeleteFunc(parts, func(part run) bool { return part.count == 0 }) {
+			entries, err := b.listEntries(part)
+			if len(entries) != part.count {
+				return nil, false, err
+			}
+			for index := range entries {
+				c.sizeBytes += sign * getContentBytes(&entries[index])
+			}
 		}
 	}
 	for _, r := range c.runs {
