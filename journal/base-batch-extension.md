@@ -20,3 +20,31 @@ So the files waited for the deliverer, and the one step that the kernel serializ
 - **A bundle wakes when a member is removed or deferred,** and not at each of its four states.
 - **A running batch is extended.** Whenever 2,048 more files are verified, those whose paths are unrelated to the history and to the batch are planned beside it. Such a plan cannot depend on how far
   the batch has got. All other files wait for the next batch, and so do the hook's pins and the flush of the ledger, so a batch stops growing at 49,152 files or at an urgent one.
+
+## Result
+
+300,000 files of 2 kB within 10 s, from 100 stations of log-normal rates through 8 gateways. The base and its harness had 8 cores of an idle 32-core VM and its ext4, which has no journal. The trials alternated.
+
+```sh
+bench/scale/make_load.py limit load --stations 100 --gateways 8 --peak-rate 0 --burst-files 300000 --burst-seconds 10 --seconds 2 --drain-seconds 26 --seed 41
+BASE_DIRECTORY=DISK bench/scale/run_shares.sh ./courier load /dev/shm/run 8,8,8,8 1
+```
+
+| | c863d389 | c8c6d8c6 |
+| --- | --- | --- |
+| seconds from the first offer to the last delivery | 20.8, 17.1, 16.5 | 14.6, 15.3, 16.3 |
+| files a second, median | 17,500 | 19,600 |
+| offer to delivery, typical in s | 8.3, 4.8, 4.5 | 3.5, 3.7, 4.0 |
+| base: computing, its harness, disk | 52%, 11%, 30% | 55%, 11%, 25% |
+
+The host delayed the first old trial by 58 CPU seconds, and the others by up to 7. I did not measure the three changes alone. The profiles had suggested up to 1.85 times, and this load gave 1.1. The same comparison with 500 stations ran into my timeout on an overloaded host.
+
+## What stands in the way
+
+- **A rate of 30,000 a second leaves a third of the cores idle.** I have no profile of the new code at saturation.
+- **Each station's first 64 pending files travel alone,** at about 1 ms of CPU each. That is 32,000 manifests at the start of a burst from 500 stations, and I infer that it is most of its typical delay of 9 s. A
+  quicker base gets more of them, because its acks empty the stations. Bundling by rate would end that, but changes what every small `send` does.
+- **ext4 without a journal skips recently freed inodes one by one.** With a consumer that deletes each file, `perf` showed 24% of the base's CPU time in `recently_deleted`, on a busy VM. Creating with `O_TMPFILE`
+  would move that out of the directory's lock, but not save it, and was not built.
+- **The garbage collector takes 9 to 13% of the CPU time,** because garbage is held to 20 to 40% of the heap.
+- **A group's leader** needed 8.7 CPU seconds for 42,000 files of 1 kB where a single base needed 5.4, without any follower. It reads each file again, renames it in a second stage, and collects three times as long.
