@@ -52,7 +52,9 @@ func (t *trial) drainFleet(stationTasks ...func(*machine)) bool {
 		t.recordReadback()
 		outstanding := t.history.ListOutstanding()
 		awaitsOperator := t.history.HasWarning(t.base.Name, "version_unconfirmed")
-		if len(outstanding) == 0 && hasAnswered && !awaitsOperator || round == maxRoundCount {
+		// A restored station without files still needs its round trip to the base.
+		awaitsRelay := round < quickRoundCount && slices.ContainsFunc(t.stations, func(m *machine) bool { return t.history.HasWarning(m.Name, "store_behind") })
+		if len(outstanding) == 0 && hasAnswered && !awaitsOperator && !awaitsRelay || round == maxRoundCount {
 			if !hasAnswered {
 				t.recordEvent(rules.FailureEvent{Description: "a node does not list its files, although the faults have ended"})
 			}
