@@ -90,6 +90,9 @@ A seed replays only at its commit. Each cause below is from the seed's trace, an
 | 85e29a8b | 20,000 from 3000000; 22 did not run after a panic | 9 |
 | ebd83c81 | 20,900 from 4000000; a panic ends its batch | 7 |
 | 41bf2386, with the rotating outage | 30,000 from 4100000 | 8 |
+| a0296a0a | 20,400 | 3 |
+
+Each sweep has found faults that the one before had missed, so a sweep without a failure bounds their rate and no more.
 
 ### Faults of the group
 
@@ -101,6 +104,7 @@ A seed replays only at its commit. Each cause below is from the seed's trace, an
 | 4018627 | Raft panicked | A confirmation that follows its commit produces no output, so the leader's table of matches lagged by up to a tick. An image that started within it was not told what it had lost. | Each flush updates the table. |
 | 4102184, 4125092 | **older bytes under a newer version's name** in one member's `versions/` | A copy onto a copied tree kept the occupant of a path that had changed, because its first source lacked the file. | It sets the occupant aside, so that another member supplies the file. |
 | 3018618 | a removed file stayed in `growing/` | A resumed copy of everything knew no changes. | It removes or replaces what its first attempt has placed, by the source's change log. |
+| 4218091 | a member lacked three files | **That fix.** The change log merged a delivery into the removal of its occupant, so the resumed copy removed a current file. | The log keeps both, and the copy spares what its source has. |
 | 3012025 | a link appeared twice | The first source lacked it, so the copy removed it, and the second supplied it. | A name in `versions/` is never reused, so its occupant stays. |
 | 4126499 | a copied file appeared twice | An uplink took it between two supplements. | The copy remembers what any source has sent. |
 | 4011703 | an older version got a newer time | A copy of everything kept a file with the same bytes, and set its time. | It does so only without other links. |
@@ -122,11 +126,13 @@ A seed replays only at its commit. Each cause below is from the seed's trace, an
 | 4008606 | A request that fails with its leader's term can still be committed. | It is unknown, as after a crash. |
 | 4013799 | It inferred a bundle's ack from those of its members. A leader can die between the two. The next one needs the pieces again, of which a flipped byte had left 7 of 8, and the station was wiped. | No inference after a new term and a lost station. **The pieces stay on the relay until the operator expires the bundle,** which the station lists as `source-lost`. |
 | 4125419 | The hook of a growing file was due during 57 s without a leader. | That time does not count. |
+| 4219740 | A hook ran before its leader listened, so the checker waited for the end of the process instead of the term. | That run is excused like one at the end of a term. The other members keep the file, because its archival was committed and its removal was not. |
+| 4201448 | The trial ended after two rounds, when a restored station without files still awaited its round trip to the base. | It makes further quick rounds while a station shows `store_behind`. The seed passes with one. |
 | 4127448 | An audit counted a piece whose byte was already flipped. | That holder is damaged, as for a whole file. |
 
 ### Mutants
 
-The early ack is caught at seed 81. The empty voter, which seed 470 once caught, survived the first 600 seeds, because a history loses a disk only when all have caught up. `TestScenarioEmptyMemberElectsNobody` catches it at once.
+The early ack is caught at seed 81. The empty voter, which seed 470 once caught, survived 1,000 seeds, because a history loses a disk only when all have caught up. `TestScenarioEmptyMemberElectsNobody` catches it at once.
 
 ## What remains
 
