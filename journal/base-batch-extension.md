@@ -39,12 +39,19 @@ BASE_DIRECTORY=DISK bench/scale/run_shares.sh ./courier load /dev/shm/run 8,8,8,
 
 The host delayed the first old trial by 58 CPU seconds, and the others by up to 7. I did not measure the three changes alone. The profiles had suggested up to 1.85 times, and this load gave 1.1. The same comparison with 500 stations ran into my timeout on an overloaded host.
 
+On separate machines (38a222f7, one run each), the million files took 65.5 s instead of 70 at a single base, with a typical delay of 4.4 s instead of 9. **A group of three took 86.7 s instead of 80.** Those were other
+machines, so I cannot say whether the extension has cost the group anything.
+
 ## What stands in the way
 
-- **A rate of 30,000 a second leaves a third of the cores idle.** I have no profile of the new code at saturation.
+- **Renames.** In 40 s of that run the single base renamed for 25 s, with 27 s of CPU on two threads. The kernel takes one at a time.
+- **A group's commits.** The leader applied renames for only 19 s of 40. Its committer waited 20 s for one of its four slots, and the history's fsync waited 17 s in the same queue as the renames. More slots,
+  or a queue of its own for the history, are untried.
 - **Each station's first 64 pending files travel alone,** at about 1 ms of CPU each. That is 32,000 manifests at the start of a burst from 500 stations, and I infer that it is most of its typical delay of 9 s. A
   quicker base gets more of them, because its acks empty the stations. Bundling by rate would end that, but changes what every small `send` does.
 - **ext4 without a journal skips recently freed inodes one by one.** With a consumer that deletes each file, `perf` showed 24% of the base's CPU time in `recently_deleted`, on a busy VM. Creating with `O_TMPFILE`
   would move that out of the directory's lock, but not save it, and was not built.
 - **The garbage collector takes 9 to 13% of the CPU time,** because garbage is held to 20 to 40% of the heap.
 - **A group's leader** needed 8.7 CPU seconds for 42,000 files of 1 kB where a single base needed 5.4, without any follower. It reads each file again, renames it in a second stage, and collects three times as long.
+- **The shared disk is not what holds three members back on one machine.** With each on its own ext4 in memory they reached 44 and 54% of a single base for 1 kB, 61 and 68% for 100 kB, and 56 and 99% for 15 MB.
+  A group of one reached 47, 75 and 82% for 1 kB. Those runs were on a busy VM and last 1 to 7 s, so they show little more than that.
