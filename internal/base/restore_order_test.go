@@ -8,6 +8,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/config"
+	"courier/internal/fleet"
 	"courier/internal/custody"
 	"courier/internal/node"
 	"courier/internal/role/roletest"
@@ -187,5 +188,21 @@ func TestRevertIsWrittenIfEveryRecordOfTheVersionBetweenIsLost(t *testing.T) {
 		x.sendOnce("table", "A")
 		x.slow.Visit(x.station, x.base)
 		x.expectOutput("table", "A")
+	})
+}
+
+func TestImportedFileWaitsForTheAckThatALateRelayHas(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		restore := x.backUpNode(x.base)
+		id := x.sendText("event", "1")
+		x.slow.Visit(x.station, x.base)
+		restore()
+		x.answerRequests()
+		x.station.Visit(x.base)
+		x.slow.Visit(x.base)
+		x.answerRequests()
+		if _, err := x.base.Disk.Stat("/node/delivered/station/event"); err == nil || x.base.GetFile(id).State != fleet.FileDelivered {
+			x.Errorf("the file is %s, and Stat() = %v, expected it to count as delivered without a second copy", x.base.GetFile(id).State, err)
+		}
 	})
 }

@@ -60,7 +60,7 @@ MUTATIONS = {
         "station/store", "s.compareWithLatest(a); isDuplicate ||", "s.compareWithLatest(a); isDuplicate && false ||", "P1 a repeated send"),
     "duplicate-check": Mutation(
         "base/store/placement", "recorded.ContentKey() == candidate.ContentKey() &&", "false &&", "P2 a file is delivered once"),
-    "restored-base": Mutation("base/store/restore.go", "s.options.Restore.IsHeld(id)", "false", "P2 a file is delivered once"),
+    "restored-base": Mutation("base/store/restore.go", "s.options.Restore.IsHeld(id)", "false", "base.TestImportedFileWaitsForTheAckThatALateRelayHas"),
     "early-ack": Mutation(
         "base/store/deliver.go", "s.options.Observer.MarkDelivered(custody.NewIDSet(ids...))",
         "for _, id := range ids { next := id; next.Sequence++; s.options.Observer.MarkDelivered(custody.NewIDSet(id, next)) }", "P2 an ack follows"),
