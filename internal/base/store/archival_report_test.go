@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"courier/internal/base/store/idfile"
 	"courier/internal/base/store/upload"
@@ -36,6 +38,30 @@ func TestArchivedFileIsNotUploadedAgainAfterACrashBetweenTheTwoSaves(t *testing.
 		synctest.Wait()
 		if copies, _ := x.fs.ReadDir("/uploading"); runCount > 0 || len(copies) > 0 {
 			t.Errorf("the hook ran %d times and left %d upload copies, expected neither", runCount, len(copies))
+		}
+	})
+}
+
+// A restored base would otherwise take the duplicate for the archived delivery of the revert.
+func TestDuplicateOfARevertIsArchivedOnlyWithTheRevert(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, original := newMemoryFixture(t), newSource(1, "a", 10)
+		revert, duplicate := newSource(3, "a", 0, copyContentOf(original)), newSource(4, "a", 0, copyContentOf(original))
+		x.restartStore(setHook(func(upload.Notification) error { return nil }))
+		for _, f := range []*sourceFile{original, newSource(2, "a", 20)} {
+			x.sendFiles(f)
+			synctest.Wait()
+		}
+		x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
+		x.sendFiles(revert)
+		x.sendFiles(duplicate)
+		time.Sleep(2 * upload.MaxNotificationRetry)
+		if x.isDurablyArchived(duplicate) {
+			t.Error("the duplicate is archived, expected it to await the upload of the revert")
+		}
+		x.restartStore(setHook(func(upload.Notification) error { return nil }))
+		if synctest.Wait(); !x.isDurablyArchived(duplicate) {
+			t.Error("the duplicate is not archived after the upload of the revert")
 		}
 	})
 }

@@ -104,13 +104,18 @@ func (a *archivalProgress) containsAny(entries []*history.Entry) bool {
 	return slices.ContainsFunc(entries, func(entry *history.Entry) bool { return a.archived.Contains(entry.ID) || earlier.Contains(entry.ID) })
 }
 
+// awaitsCurrentUpload reports whether entry has its path, and the hook has yet to give it that path at the remote.
+func (a *archivalProgress) awaitsCurrentUpload(entry *history.Entry) bool {
+	return entry.Outcome == history.Delivered && !entry.IsSuperseded && !a.notifier.notified.Contains(entry.ID) && !a.containsAny([]*history.Entry{entry})
+}
+
 // recordResult archives entry if isUploaded, together with its duplicates, its earlier copies and the files that those repeat.
 // A duplicate gets the result of the file that has its content.
 func (a *archivalProgress) recordResult(entry *history.Entry, isUploaded bool) (err error) {
 	var copies []*history.Entry
 	a.notifier.withoutLock(func() { copies, err = a.notifier.history.ListCopies(entry.ContentKey()) }) // No other run has this path.
 	var ids, repeatedIDs []manifest.FileID
-	isArchived, isExempt := isUploaded || entry.Outcome == history.Duplicate && a.containsAny(copies), false
+	isArchived, isExempt := isUploaded || entry.Outcome == history.Duplicate && a.containsAny(copies) && !slices.ContainsFunc(copies, a.awaitsCurrentUpload), false
 	for _, other := range copies {
 		isExempt = isExempt || a.exempt.Contains(other.ID)
 		isEarlierCopy := entry.Outcome == history.Delivered && other.Version < entry.Version
