@@ -69,3 +69,15 @@ func TestScenarioStationKeepsItsAcksOnADiskThatRefusesOverwrites(test *testing.T
 		}
 	})
 }
+
+// A station that last heard of a full base knows its capacity no better.
+func TestScenarioBundleFitsASmallBaseOfWhichTheStationHasNotHeard(test *testing.T) {
+	knownbug.Expect(test, "bundle-exceeds-base", "was not delivered")
+	defer func(previous uint64) { *firstSeed = previous }(*firstSeed)
+	*firstSeed = 6 // No file travels alone, and a bundle can have 8 members.
+	runScenario(test, []feature{featureBundles, featureSmallBase}, func(t *trial) {
+		for number := range 8 {
+			t.stations[0].sendVersion(t.stations[0].newSource("sent", ""), newIncompressibleContent(number, t.getMaxFileBytes()-1000))
+		}
+	})
+}
