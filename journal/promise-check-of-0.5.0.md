@@ -14,6 +14,10 @@ The base group has [its own entry](base-group-simulation.md).
 | ebd83c81 | history check from 105000: 16 without a store loss, 8 with one and 8 with three | 30 of 32 |
 | be96fbc3 | history check from 105100: 16 with one loss and 32 with three | 42 of 48 |
 | shortly before 0b152f83 | "long" simulation from 11100000, `-steps 140 -enable base-restore,station-loss,watch` | 594 of 600 |
+| 0eefb52c | history check from 105200: 32 without a store loss, 16 with one and 16 with three | 62 of 64 |
+| a0296a0a | simulation from 5100000, on other machines | 17,991 of 18,000 |
+| a0296a0a | from 5200000, `-steps 140 -disable small-relay` | 4,799 of 4,800 |
+| a0296a0a | "long" from 5300000, also with `-disable small-relay` | 3,597 of 3,600 |
 
 The long trials injected 3,515 faults on nodes and 2,579 on links. Of 64,640 accepted files, 51,493 were delivered and 792 expired. The other 12,355 were lost with their station's
 store, and were not `protected` against that. That is 19%, against 8% at release 0.3.0 with 4,599 link faults. I attribute it to the fewer contacts on the busy machine, and did not test that.
@@ -25,6 +29,7 @@ Each test fails without its fix.
 | Found by | Symptom | Cause | Test |
 | --- | --- | --- | --- |
 | 5037495 | The uplink kept B after A, B, A, and the base listed the second A as archived. | The import judged rows in the order of the export, which follows the station's clock or its acks. The second A came before B, and so looked like a duplicate. Each path's rows are now sorted by their numbers. | `TestRevertIsImportedAsADeliveryInAnyOrderOfRows` |
+| 5109673 | The same | A duplicate of the second A was archived at once, because the first A had been uploaded. It had the lower number, so the restored base imported it as the archived delivery. It now awaits the upload of the copy that has the path. | `TestDuplicateOfARevertIsArchivedOnlyWithTheRevert` |
 | a known issue | A file was acked without any copy. | Above 90% of its disk, the base did not retain a [duplicate of a lost file](bugs/duplicate-of-lost-file.md). | `TestLastCopyOfAFileSurvivesANearlyFullNewOutputDisk` |
 | history check 105018 | An outdated file stayed in `growing/`, listed as `changing`, beside its delivered successor. | After the clock was set back, the first increment of a new chain ignored the number of its path's tip. An earlier fix had covered only whole files. | `TestNewChainFollowsTheEarlierOneAfterTheClockIsSetBack` |
 | history check 105001 | The same | The base took a version with a higher number and an earlier time for one whose number it had raised. It now assumes that only of a restored store. | `TestIsNewerOrdersIncrementsAndVersions` |
@@ -46,9 +51,10 @@ For 105205 I had seen the window between the two saves when I fixed 105119, and 
 
 | Seeds | Issue | Expected failure |
 | --- | --- | --- |
-| 16 of the 24 at ebd83c81; long 11100127 and 11100408; 9200179 at 04fefc08 with `-enable bundles` | Versions that wait for their successors fill small relays or a small base. For most I read only the features and the waiting files. In 5044889 the remedy, `--accept-versions`, then let an older version replace a newer one. | `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor` |
+| 16 of the 24 at ebd83c81, and 7 of the 9 at a0296a0a; long 11100127 and 11100408; 9200179 at 04fefc08 with `-enable bundles` | Versions that wait for their successors fill small relays or a small base. For most I read only the features and the waiting files. In 5044889 the remedy, `--accept-versions`, then let an older version replace a newer one. | `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor` |
 | 11001893 at ebd83c81, long 11100072 | A late record of the lost base begins a second takeover, which voids the stations' answers. A station that has lost its store since then repeats a file. For 11100072 I infer this from the missing answers. | `TestLateRecordOfTheLostBaseBeginsNoSecondTakeover` |
-| long 11100299 | A restored base changed its requests before the relay with the lost one returned. I infer this from the order of the contacts. | `TestRestoredBaseAddsAReturnedRequestToItsOwn` |
+| 5117150 | A bundle exceeds the base's whole quota, because its station had last heard of a full base or of none. Replacing every bundle above the reported capacity would expire protected ones whenever a large base fills up. | `TestScenarioBundleFitsASmallBaseOfWhichTheStationHasNotHeard` |
+| long 11100299 and 5301938 | A restored base lost a request. For the first I infer from the order of the contacts that it changed its requests before the relay returned the lost one. I did not trace the second beyond its restore. | `TestRestoredBaseAddsAReturnedRequestToItsOwn` |
 | history check 92108 | A station that is killed on a full disk lists acked files as pending. | `TestScenarioStationKeepsItsAcksOnADiskThatRefusesOverwrites` |
 | history check 93039, 92319 | A base that is killed on a full disk forgets the results of its hook. | `TestUploadThatDeletesItsFileSurvivesAKillOnADiskThatRefusesWrites` |
 | found by reading | An increment is still misordered after a clock is set back if its store is a restored one, or if the next version is under 32 KiB and no increment is pending. It then stays in `growing/` for a week. | `TestVersionOfARestoredStoreFollowsItsIncrementAfterTheClockIsSetBack` |
@@ -71,9 +77,11 @@ separate them. But peers would then drop the lost base's hints sooner, and the r
 | history check 105107, 105141, 105143, 105147 | that the base starts | the check's own `recover` held the lock of the stopped base. It now waits for that. |
 | 5024797 | the newest version at the path | the base knew that version only by the ack of a duplicate, its station was destroyed, and the operator accepted the versions. The exemption covers only a forgotten delivery. |
 | 5025349 | that relays free two acked inquiries | the restore had lost those acks, and the station was destroyed. The check notices a lost ack only of a delivery. |
+| 5201145, long 5301608 | that a relay keeps a piece | it held the whole replacement of that delta or inquiry. I did not find why `replaced-delta` did not apply. |
+| long 5301181 | that a restored station vouches for a watched file | it was too full to accept that file again. |
 | history check 105203 | at most two deliveries | the station lost its store before and after the base's restore, which is a limit of P5. The exemption counts only the losses between the two acceptances. |
 
-The last three rules are unchanged, because each correction would widen an exemption for one history in tens of thousands.
+Only the first is corrected, because each other correction would widen an exemption for a rare history.
 
 ## The failures of 522b87e
 
