@@ -8,8 +8,8 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/config"
-	"courier/internal/fleet"
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/node"
 	"courier/internal/role/roletest"
 	"courier/internal/storage/vfs"
