@@ -58,13 +58,13 @@ func (s *Service) GetHistoryGap() role.HistoryGap {
 func (s *Service) addRestoreStatus(status *api.Status, summary store.Summary) {
 	status.UnarchivedFiles = int(s.Node.ListUnarchived().Len())
 	if status.UnarchivedFiles > 0 && !s.Config.IsArchiving() {
-		status.AddWarning("not_archived", "delivery_hook is not set, and an earlier one has not archived %s: set it again",
+		status.AddWarning("not_archived", "delivery_hook is not set, nor is [upload], and the earlier setting has not archived %s: set it again",
 			display.FormatCount(status.UnarchivedFiles, "file"))
 	}
 	unrequested := s.deliveries.SelectSkipped(s.Node.ListUnarchived)
 	s.Node.WithState(func(state *node.State) { unrequested = unrequested.Subtract(state.Ledger.ResendRequested()) })
 	if !unrequested.IsEmpty() {
-		status.AddWarning("backlog_lost", "the base lacks %s that the delivery hook has not archived: run 'courier recover'",
+		status.AddWarning("backlog_lost", "the base lacks %s that it has not archived: run 'courier recover'",
 			display.FormatCount(int(unrequested.Len()), "file"))
 	}
 	switch scope := s.Node.GetDeliveryScope(); {

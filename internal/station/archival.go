@@ -44,13 +44,13 @@ func (s *Service) addArchivalStatus(status *api.Status, statistics store.Statist
 	awaitsArchive := slices.ContainsFunc(s.Config.Watches, func(watch config.Watch) bool { return watch.RemoveWhen == config.RemoveWhenArchived })
 	switch {
 	case statistics.DroppedCopyCount > 0:
-		status.AddWarning("not_archived", "to make room, the station has dropped its copy of %s that the base has not archived; check the base's delivery_hook",
+		status.AddWarning("not_archived", "to make room, the station has dropped its copy of %s that the base has not archived; check the base's delivery_hook or [upload]",
 			display.FormatCount(statistics.DroppedCopyCount, "file"))
 	case status.UnarchivedFiles > 0 && !s.Node.GetArchival().HasHook:
-		status.AddWarning("not_archived", "the base no longer has a delivery_hook, and has yet to archive %s; configure the hook again",
+		status.AddWarning("not_archived", "the base no longer has a delivery_hook or [upload], and has yet to archive %s; configure it again",
 			display.FormatCount(status.UnarchivedFiles, "file"))
 	case awaitsArchive && status.DeliveredFiles > 0 && !s.Node.GetArchival().HasHook:
-		status.AddWarning("not_archived", `remove_when="archived" removes nothing: the base has no delivery_hook`)
+		status.AddWarning("not_archived", `remove_when="archived" removes nothing: the base has no delivery_hook or [upload]`)
 	case int64(s.Clock.Uptime()) < s.exemptReportEnd.Load():
 		status.AddWarning("not_archived", `remove_when="archived" keeps files that were delivered before the base archived any; remove or resend them`)
 	}
