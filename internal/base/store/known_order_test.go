@@ -44,6 +44,19 @@ func TestInquiryIsNoDuplicateIfTheAckOfAForgottenVersionIsLost(t *testing.T) {
 	x.expectOutcome(inquiry, history.Delivered)
 }
 
+func TestInquiryIsNoDuplicateIfItsChangeTimeIsBehindTheStationsEarlierClock(t *testing.T) {
+	knownbug.Expect(t, "H8", "expected the outcome")
+	x, original := newChainFixture(t, vfs.NewMemory()), newSource(1, "day", 100, func(f *sourceFile) { f.AcceptedAt = 10_000 })
+	inquiry := newSourceChain(3).addVersion(0).withEdit(func(f *sourceFile) {
+		f.SHA256, f.ModTime, f.Delta.ChangedAt = original.SHA256, original.ModTime, 1000
+		f.Delta.Kind, f.Delta.KnownBytes, f.Delta.Checksum = manifest.DeltaInquiry, 100, manifest.UpdateChecksum(0, original.content)
+	})
+	x.sendFiles(original)
+	x.restoreBase(newAnsweredState(3, collectIDs(original, newSource(2, "day", 10))), testExport{wasRestored: true})
+	x.sendFiles(inquiry)
+	x.expectOutcome(inquiry, history.Delivered)
+}
+
 func TestArchiveThatWasCopiedBackIsNotDeliveredAgain(t *testing.T) {
 	original := newSource(1, "day", 100)
 	for name, test := range map[string]struct {
