@@ -14,17 +14,12 @@ from pathlib import Path
 
 import burst
 import codec
-import contention
-import convoy
 import crowd
 import disk_baseline
 import disks
 import fast_link
 import first_copy
-import idle_mesh
 import mix
-import overload
-import peak_memory
 import peers
 import phases
 import unloading
@@ -34,17 +29,12 @@ from harness import run_command
 BENCHMARKS = [
     burst,
     codec,
-    contention,
-    convoy,
     crowd,
     disk_baseline,
     disks,
     fast_link,
     first_copy,
-    idle_mesh,
     mix,
-    overload,
-    peak_memory,
     peers,
     phases,
     unloading,
