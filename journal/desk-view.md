@@ -14,7 +14,7 @@
 | one state; one reason | 15; 18 | 0.46; 0.44 |
 | peak RSS in MiB | 4,944 | 584 |
 
-I stopped the first run after these requests. [The measurements](../docs/measurements.md#a-base-with-500-stations) have another seed on an idle VM. The changes were not timed one by one, except where a row says so.
+I stopped the first run after these requests. [The measurements](../docs/measurements.md#commands-and-pages) have another seed on an idle VM. The changes were not timed one by one, except where a row says so.
 
 ## Decisions
 
