@@ -6,8 +6,8 @@
 a base with 500 stations and a history of 10 million, a station and a relay with 10 million pending files, and a base with a million real deliveries. On the cluster's live base, with 2 million files, the
 same script showed `request list`, `prune` and `scenario export` beyond its timeout of 5 s.
 
-At a hundredth of these sizes, only the lists, `legs --by node`, `scenario export` and one glob took a second. So the slow commands below had passed every test. Most of them listed all files and
-dropped nearly all afterwards.
+With a hundredth of the files, only the whole lists took a second at the station, the relay and the real base, so no test had shown the slow commands below. Most of them listed all files and
+dropped nearly all afterwards. The large base of this entry has the seed 7, and that of [the manual](../docs/measurements.md#commands-and-pages) 11.
 
 ## Changes
 
@@ -48,7 +48,7 @@ not timed on the large nodes.
 
 ## Wrong guesses
 
-- I took the known cases, names and globs at a station, for the worst. They took 0.6 to 2.5 s, and `request list` without any request took minutes.
+- I took the known cases, names and globs at a station, for the worst. They took 0.6 to 2.5 s, and `request list` without any request took over a minute.
 - My first version of the name filters for globs gained nothing. `day-2/caf*` is also read as station `day-2` with the glob `caf*`, which has no literal name. A scan now drops that reading unless the history has such a station.
 - `BenchmarkParkedRelay` stalled for 90 s on each day from the eighth on, which looked like a stuck contact. With 44,000 payloads, bundles close 173 s apart during a lasting contact. The
   contact waits up to 90 s for the last one, and the benchmark's clock stands still meanwhile. I read that from the code and the nodes' status, and stopped the run after 11 of its 30 days.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds stopped nodes with large stores in DIRECTORY, for time_interfaces.py. It needs about 9 GB of disk and ten minutes.
+# Builds stopped nodes with large stores in DIRECTORY, for time_interfaces.py. It needs about 18 GB of disk and ten minutes.
 #   desk/base     generated gossip of 500 stations and 2,000 relays with 30 million pending files, and a history of 10 million
 #   real/station  10 million pending files of 128 bytes, after a million that were delivered
 #   real/relay    those pending files
@@ -43,7 +43,7 @@ done
 enroll_node desk live station
 enroll_node real station station
 enroll_node real relay relay
-(cd "$(dirname "$0")" && exec go run ./deskload -directory "$directory/desk" -seed 7 -pending $((30000000 / divisor)) -delivered $((10000000 / divisor))) &
+(cd "$(dirname "$0")" && exec go run ./deskload -directory "$directory/desk" -seed 11 -pending $((30000000 / divisor)) -delivered $((10000000 / divisor))) &
 generator_pid=$!
 start_node station
 start_node base
