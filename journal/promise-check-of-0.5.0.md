@@ -18,9 +18,15 @@ The base group has [its own entry](base-group-simulation.md).
 | a0296a0a | simulation from 5100000, on other machines | 17,991 of 18,000 |
 | a0296a0a | from 5200000, `-steps 140 -disable small-relay` | 4,799 of 4,800 |
 | a0296a0a | "long" from 5300000, also with `-disable small-relay` | 3,597 of 3,600 |
+| cd4dc080, before the fix of 5109673 | history check from 105300: 16 without a store loss, 8 with one and 8 with three | 32 of 32 |
+| cd4dc080 | long trials from 5100 | 20 of 20 |
+| shortly before dc889793 | simulation from 11200000, `-enable base-restore,revert,hook-failure,base-disk-loss,remove-when -disable small-relay` | 900 of 900 |
 
-The long trials injected 3,515 faults on nodes and 2,579 on links. Of 64,640 accepted files, 51,493 were delivered and 792 expired. The other 12,355 were lost with their station's
-store, and were not `protected` against that. That is 19%, against 8% at release 0.3.0 with 4,599 link faults. I attribute it to the fewer contacts on the busy machine, and did not test that.
+The first 32 long trials injected 3,515 faults on nodes and 2,579 on links. Of 64,640 accepted files, 51,493 were delivered and 792 expired. The other 12,355 were lost with their station's
+store, and were not `protected` against that. That is 19%, against 8% at release 0.3.0 with 4,599 link faults. I attribute it to the fewer contacts on the busy machine, and did not test that. The later 20 lost 22% with 1,538 link faults.
+
+**Mutants.** At aec7a8a8 the tests detected 75 of 76: 38 in the simulation, 16 in unit tests and 21 on real processes. The other removes a restored base's hold on files that its predecessor may have delivered.
+The import now hides that unless an ack is late, and no test showed the repeat. Its detector is now `TestImportedFileWaitsForTheAckThatALateRelayHas`, which catches it.
 
 ## Faults that are fixed
 
@@ -79,6 +85,7 @@ separate them. But peers would then drop the lost base's hints sooner, and the r
 | 5025349 | that relays free two acked inquiries | the restore had lost those acks, and the station was destroyed. The check notices a lost ack only of a delivery. |
 | 5201145, long 5301608 | that a relay keeps a piece | it held the whole replacement of that delta or inquiry. I did not find why `replaced-delta` did not apply. |
 | long 5301181 | that a restored station vouches for a watched file | it was too full to accept that file again. |
+| trial 41038 of an upgrade, which another model ran | the newest version at the path | A, B, A had one modification time, and both ends forgot B. That is a limit of P5 without an exemption. The base would have noticed the revert by its change time, but the kernel's clock is behind the emulated one. |
 | history check 105203 | at most two deliveries | the station lost its store before and after the base's restore, which is a limit of P5. The exemption counts only the losses between the two acceptances. |
 
 Only the first is corrected, because each other correction would widen an exemption for a rare history.
