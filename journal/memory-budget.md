@@ -61,3 +61,18 @@ Spans also take a quarter more than they count, because a buffer of 4 MiB and a 
 
 **Later copies now also wait while an acceptance lacks memory for a coder.** Before, only a busy disk suspended them, and an acceptance with one coder never keeps the disk busy. I made this change together with
 [the clock's](full-size-runs.md#bytes-again), and did not measure it alone.
+
+### Floors
+
+The whole reference day showed 281 MiB again. The heap at that peak had a parity pass of 80 MiB, spans of 42, cached pieces of 22, and a coder and an acceptance of 44. The pass had taken all that was
+free at one instant, and the floors of the other accounts then came on top. An account that is in use now keeps its floor free, and the cached pieces have one.
+
+| build, one run each on that load | length in s | peak RSS in MiB | samples of 50 ms above 257 MiB |
+| --- | --- | --- | --- |
+| ebd83c81 | first 2,846 | 281 | 70 |
+| floors (7b195a9b); relays on 8 machines | 715 | 263 | 0 |
+| floors, and a soft limit of 200 MiB instead of 208 (not committed) | 586 | 281 | 7 |
+
+**The target is still missed, for fractions of a second,** and these runs are too few to show that the floors help. In the last, the live heap rose from 182 to 204 MiB within one sample, and was 192 three samples later.
+I infer that a collection counts both a pass's released buffers and their successors. The soft limit follows that figure, so it returns no pages just then. Buffers outside the Go heap would avoid
+this, but every use after a release would then be a crash. 35 MiB of the RSS are pages of the executable.
