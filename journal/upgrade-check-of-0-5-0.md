@@ -6,14 +6,14 @@ An engineer who did not write the code (a model) ran these checks, on a 32-core 
 ## Thirty days
 
 Two short attempts on this round's code had not finished, and one had logged `directory not found` from rclone. I expected a stall in the restore by import.
-There was none: seeds 501 and 502 passed on the unchanged code (ebd83c81) in 21 minutes each, and 503 to 506 on later commits. I have no logs of those attempts.
+There was none: seeds 501 and 502 passed on the unchanged code (ebd83c81) in 21 minutes each, and 503 to 507 on later commits, the last on 9df7a0fc. I have no logs of those attempts.
 `-days 1` shortens little, because the incidents alone take about 25 emulated days.
 
 | Observation | Cause | Change |
 | --- | --- | --- |
 | The hook logs `directory not found` or `Source doesn't exist`, a few times in a run. | A growing file was delivered while its upload began. The base ignores that failure. | None |
 | The hook logs `corrupted on transfer: sizes differ`. | `--local-no-check-updated` also applied to a local remote. rclone 1.60 compared each new upload with the cached size of the previous one, deleted it, and succeeded at its second attempt. | The option is now part of the source's connection string (`TestRcloneHookReplacesAGrowingCopyInOneAttempt`). |
-| After `recover`, the remote had the lost backlog only 28 to 141 emulated hours later. The limit is 168. | A run of the hook takes 0.35 s of CPU time, a third of an emulated hour, and one runs at a time. In one such phase a hook was running in 57 of 60 samples. The three times above 120 h were at a load of over 150. | None. A busier machine could fail the test. |
+| After `recover`, the remote had the lost backlog only 28 to 141 emulated hours later. The limit is 168. | A run of the hook takes 0.35 s of CPU time, a third of an emulated hour, and one runs at a time. In one such phase a hook was running in 57 of 60 samples. The three times above 120 h were at a load of over 100. | None. A busier machine could fail the test. |
 | By reading, the test would fail if the relay of 0.4.0 tried the faulty upgrade. | It expected this build's version after the rollback. A relay of 0.2.0 could never be chosen. | It expects the relay's own earlier version. |
 | With a station of 0.4.0, `recover` kept asking for `accept-versions`. I stopped that run. | That is the documented upgrade step, which the scripted operator lacked. | It approves the step for such a station. The repeated seed 505 passed, with a relay's and then the whole fleet's pushed upgrade from 0.4.0. |
 
@@ -21,7 +21,7 @@ The station's peak RSS has grown from at most 99 MiB in release 0.3.0 to 125, an
 
 ## Upgrades under load
 
-Seeds 41000 to 41023 passed. Of 41024 to 41039, seed 41038 broke "the newest version ends at the path". A path had the contents A, B and A, all with one modification time. The base
+Of the seeds 41000 to 41047, which ran on four commits from ebd83c81 to 9df7a0fc, only seed 41038 broke "the newest version ends at the path". A path had the contents A, B and A, all with one modification time. The base
 was restored to before B, and the station lost its store twice. Its inquiry about A carries the source's change time, which is how a base tells a revert from an untouched file. The kernel had
 set that to 21:18, while the station's emulated clock had accepted the first A at 23:50. So the base answered "duplicate", although it knew of the forgotten ack.
 
