@@ -94,6 +94,7 @@ func Open(options Options) (*Member, error) {
 	if err == nil {
 		m.mirror, err = mirror.Open(mirror.Options{
 			FS: options.FS, Layout: options.Files.Layout, Peers: network{m}, Logger: m.logger, HasHook: options.HasHook, OnProgress: m.wakeup.Notify, OnApply: options.OnApply,
+			MinFreeBytes: minFreeBytes,
 			ReadDigests: func(visit func([sha256.Size]byte)) error {
 				return history.ReadDigests(options.FS, options.Files.HistoryPath, visit)
 			},

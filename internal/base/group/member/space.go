@@ -13,6 +13,8 @@ const (
 	spaceCheckInterval = time.Second
 	// minSpaceGainBytes keeps members whose disks are all full from handing over in turn.
 	minSpaceGainBytes = 16 << 20
+	// minFreeBytes exceeds what a member writes between two releases of pinned content. Its log would otherwise find no space.
+	minFreeBytes = 1 << 30
 )
 
 func (m *Member) pollFreeSpace() {

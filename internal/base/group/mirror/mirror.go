@@ -63,6 +63,8 @@ type Options struct {
 	Logger *slog.Logger
 	// HasHook makes a leader keep no second link to a delivered file, because programs such as gzip refuse those.
 	HasHook bool
+	// MinFreeBytes is the least free space that [Mirror.GetSpace] relies on while pinned content awaits its release.
+	MinFreeBytes int64
 	// ReadDigests, unless nil, visits the SHA-256 of each delivered file that this member's directories record.
 	ReadDigests func(visit func([sha256.Size]byte)) error
 	// OnProgress is called whenever [Mirror.GetProgress] may have changed. It must not block.

@@ -18,7 +18,8 @@ const (
 	releaseInterval = 250 * time.Millisecond
 	// unusedBlobLifetime is how long a blob that was copied ahead waits for its delivery. It is copied again afterwards.
 	unusedBlobLifetime = 10 * time.Minute
-	// A member pins content for the others while 1/freeDiskShare of its disk is free, and otherwise no more than is free.
+	// A member pins content for the others while 1/freeDiskShare of its disk and [Options.MinFreeBytes] are free, and otherwise
+	// no more than is free.
 	freeDiskShare = 10
 )
 
@@ -285,11 +286,11 @@ func (m *Mirror) runReleases(ctx context.Context) {
 	}
 }
 
-// GetSpace counts the content that is pinned beyond 1/freeDiskShare of its disk as free, because new files displace it. That
-// is too much while its files are still in the tree, until less than that share is really free.
+// GetSpace counts the content that is pinned beyond the margin of freeDiskShare as free, because new files displace it. That
+// is too much while its files are still in the tree, until less than the margin is really free.
 func (m *Mirror) GetSpace(path string) (vfs.Space, error) {
 	space, err := m.fs.GetSpace(path)
-	surplusBytes := m.GetProgress().PinnedBytes - space.TotalBytes/freeDiskShare
+	surplusBytes := m.GetProgress().PinnedBytes - max(space.TotalBytes/freeDiskShare, m.options.MinFreeBytes)
 	if err != nil || surplusBytes <= 0 {
 		return space, err
 	}
