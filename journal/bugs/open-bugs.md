@@ -142,6 +142,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 
 | Test | Journal |
 | --- | --- |
+| `group/absent_member_misses_taken_files_after_restarts` | [promise-check-of-the-group](../promise-check-of-the-group.md) |
 | `recovery/standing_slash_pattern_cannot_be_cancelled` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
 | `upgrade/disk_sync_keeps_unreachable_peers` | [disk-sync-keeps-unreachable-peers](disk-sync-keeps-unreachable-peers.md) |
 | `upgrade/later_node_misses_correction_beside_new_file` | [later-node-gets-superseded-file](later-node-gets-superseded-file.md) |
