@@ -595,3 +595,19 @@ page cache, on 2 cores. It restarts in 0.06 s. Each range covers three trials of
 With the [version table](../docs/formats/history.md#version-table), one busy trial took 1.8 times as long as release 0.4.0 for one day, and 0.7 to 2 times for the other requests.
 The first start after an upgrade or a repair rebuilds that table in 86 s, because each day of this history is another run of the station. With a single run, a million files take
 13 s and 127 MiB (`go test ./internal/storage/history -run '^$' -bench Rebuild -benchtime 1000000x`).
+
+## The pipeline before release 0.5.0
+
+A first series with commit 9eafe469 added files of 1 to 2 MB, which the manual had not quoted since release 0.1.0. They showed a regression that the mixed sizes hid: acceptance took 1.37 s (1.31–1.62) against
+0.85 (0.77–0.86) with 0.4.0. After its fix it takes 0.8 s. The manual has the second series, and the rows for parity, rsync and NNCP from the first.
+
+| First series | Trials | `mixed 2000`, in s | `small 1000`, in s |
+| --- | --- | --- | --- |
+| 9eafe469 | 8 | 5.8 (5.5–7.6) | 4.9 (4.2–5.4) |
+| 0.4.0 | 5 | 6.8 (6.5–7.1) | 4.1 (3.8–4.5) |
+| 46029e7 | 3 | 9.4 (8.7–10.8) | 4.3 (4.0–5.9) |
+
+Two figures remain worse than those of 0.4.0:
+
+- The peak RSS on mixed sizes is 198 MiB against 144. In one run of 1 GB on a busy VM, the base had 261 MiB against 90, and the sending station 128 against 72. I did not trace the cause.
+- A compressible corpus crosses 200 Mbit/s at 340 Mbit/s against 356, with a ratio of 1.71 against 1.79. That fits the recoding after acceptance, which the link overtakes. Acceptance and one hop together take 7.9 s against 9.1.
