@@ -32,6 +32,7 @@ The count is that of histories among seeds 3,000,000 to 3,002,399 that needed th
 | `damaged-push` | 28 | One flipped byte lost a push. **Fixed** by a mirror. | Both copies are struck. |
 | `unknown-request` | 7 | An emptied station ignored a request for an ID of its earlier store. **Fixed**, unless a restored base has forgotten the new ID. `request list` then reports the failure. | The base is restored after that loss. |
 | `ambiguous-revert` | 2 | Added, and [necessary](#pairs-of-histories-that-no-node-can-tell-apart) | One repeat for each loss of the station's store |
+| `forgotten-version` | not defined then | Added for [trial 41038](upgrade-check-of-0-5-0.md#upgrades-under-load). Limit of P5: the base takes a reverted watched file for a duplicate. | The revert precedes the loss of the station's store, and the base has a delivery of it but no row of the version in between. The simulation denies it. |
 | `unconfirmed`, `expired-successor` | 44, 7 | Added, and necessary | |
 | `unconfirmed-hook` | 0 | **Deleted.** A restored station now confirms a file whose hook waits. | |
 | `lost-basis` | not simulated then | Added. The released limit lost such a file too, but never called it `protected`. The bytes were only on the two lost disks. | The earlier content existed at the loss. |

@@ -85,10 +85,10 @@ separate them. But peers would then drop the lost base's hints sooner, and the r
 | 5025349 | that relays free two acked inquiries | the restore had lost those acks, and the station was destroyed. The check notices a lost ack only of a delivery. |
 | 5201145, long 5301608 | that a relay keeps a piece | it held the whole replacement of that delta or inquiry. I did not find why `replaced-delta` did not apply. |
 | long 5301181 | that a restored station vouches for a watched file | it was too full to accept that file again. |
-| trial 41038 of an upgrade, which another model ran | the newest version at the path | A, B, A had one modification time, and both ends forgot B. That is a limit of P5 without an exemption. The base would have noticed the revert by its change time, but the kernel's clock is behind the emulated one. |
+| trial 41038 of an upgrade, which another model ran | the newest version at the path | A, B, A had one modification time, and both ends forgot B. That is a limit of P5, now with the exemption `forgotten-version`. The base would have noticed the revert by its change time, but the kernel's clock is behind the emulated one. |
 | history check 105203 | at most two deliveries | the station lost its store before and after the base's restore, which is a limit of P5. The exemption counts only the losses between the two acceptances. |
 
-Only the first is corrected, because each other correction would widen an exemption for a rare history.
+Only the first and 41038 are corrected, because each other correction would widen an exemption for a rare history.
 
 ## The failures of 522b87e
 

@@ -26,7 +26,7 @@ was restored to before B, and the station lost its store twice. Its inquiry abou
 set that to 21:18, while the station's emulated clock had accepted the first A at 23:50. So the base answered "duplicate", although it knew of the forgotten ack.
 
 This is the remainder of [H8](bugs/H8-revert-taken-for-duplicate.md#what-remains) for a clock that was set back, and has nothing to do with the upgrade. The base sees the same inputs as for an untouched archive.
-`TestInquiryIsNoDuplicateIfItsChangeTimeIsBehindTheStationsEarlierClock` is expected to fail. Every trial on real processes has such a clock, and I gave the checker no exemption, so other seeds can meet it.
+`TestInquiryIsNoDuplicateIfItsChangeTimeIsBehindTheStationsEarlierClock` is expected to fail. Every trial on real processes has such a clock, so other seeds can meet it. The checker has since got the exemption `forgotten-version`.
 I considered converting the change time to the station's clock by its age. That changes nothing in the field, and under a fast clock it would make untouched files look changed.
 
 ## Interrupted conversions

@@ -238,11 +238,19 @@ func (c *checker) checkPaths(v *Verdict) {
 		if path.hasSeveralStates() || !isMet {
 			exemption := c.findAcceptanceExemption(path.versions[expectedRank.getVersion()])
 			if occupant != nil {
-				exemption = cmp.Or(c.findOrderExemption(occupant), exemption)
+				exemption = cmp.Or(c.findOrderExemption(occupant), exemption, c.findRevertExemption(path.versions[expectedRank.getVersion()], occupant))
 			}
 			v.checkRuleUnless(exemption, ruleNewest, isMet, "%s ends with %v, expected version %d", path.getNewest().Path, occupant, expectedRank.getVersion())
 		}
 	}
+}
+
+// findRevertExemption applies if reverted is a watched file that predates its station's new store, and a restored base has
+// an earlier delivery of it but no row of occupant. The base then takes reverted for a duplicate.
+func (c *checker) findRevertExemption(reverted, occupant *fileState) Exemption {
+	predatesStore := reverted.isWatchedNow() && reverted.revertIndex != 0 && c.getNode(reverted.Station).lossIndex > reverted.revertIndex
+	isRemembered := slices.ContainsFunc(reverted.deliveries, func(d delivery) bool { return !d.isForgotten }) || reverted.rowReturnIndex != 0
+	return ExemptionForgottenVersion.grantIf(predatesStore && isRemembered && occupant.isUnrecorded)
 }
 
 // checkRelease requires that nothing deliverable or settled takes space on a node or in a watched directory.

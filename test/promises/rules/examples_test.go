@@ -131,6 +131,12 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	bundled, released := eventList{accepted, listMember(bundleID, ""), listCarrier(bundleID, 0)}, eventList{listStation(), listRelay("r1")}
 	bundleGivenUp := eventList{ExpiryEvent{IDs: []string{bundleID}, AreLost: true}, released}
 
+	// The event of forgottenEdit is at index 4, after the snapshot that editForgotten restores.
+	original, edited, restoredOriginal := newFile("r", 7, RemoveNever), newFile("r", 8, RemoveNever), newFile("r", 7, RemoveNever)
+	edited.Version, restoredOriginal.Version = 1, 2
+	forgottenEdit, editForgotten := eventList{edited, newDelivery(edited)}, FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 3}
+	editRecorded := listBase(newLine(edited, "2", StateDelivered))
+
 	hasFailed := map[Rule]bool{}
 	for name, test := range map[string]struct {
 		events        []Event // after the creation of first
@@ -265,6 +271,13 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"no hook for a file that is known only by its ID":  {[]Event{accepted, newAppearance(first, false, 1), restored, stationGone}, nil},
 		"no hook for a file whose station has the row":     {[]Event{accepted, newAppearance(first, false, 1), restored}, []Rule{ruleHookRuns, ruleHookRuns}},
 		"no hook for a forgotten file that is recorded":    {[]Event{accepted, newAppearance(first, false, 1), restored, acked}, []Rule{ruleHookRuns, ruleHookRuns}},
+
+		"both ends forget the version before a revert": {[]Event{original, newDelivery(original), forgottenEdit, restoredOriginal, editForgotten, wiped}, nil},
+		"only the base forgets that version":           {[]Event{original, newDelivery(original), forgottenEdit, restoredOriginal, editForgotten}, []Rule{ruleNewest}},
+		"only the station forgets that version":        {[]Event{original, newDelivery(original), forgottenEdit, restoredOriginal, wiped}, []Rule{ruleNewest}},
+		"the new store has seen the revert":            {[]Event{original, newDelivery(original), forgottenEdit, editForgotten, wiped, restoredOriginal}, []Rule{ruleNewest}},
+		"the base regains the row of that version":     {[]Event{original, newDelivery(original), forgottenEdit, restoredOriginal, editForgotten, wiped, editRecorded}, []Rule{ruleNewest}},
+		"the base has no delivery to repeat":           {[]Event{original, newDelivery(original), forgottenEdit, restoredOriginal, restored, wiped}, []Rule{ruleNewest}},
 
 		"lost backlog returns":              {[]Event{backlogLost, recovered, delivered}, nil},
 		"answer precedes end of recover":    {[]Event{backlogLost, delivered, RecoveryEvent{[]string{"1"}, true, 2}}, nil},

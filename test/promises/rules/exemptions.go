@@ -38,6 +38,9 @@ const (
 	exemptionExportQuota       Exemption = "export-quota"
 )
 
+// ExemptionForgottenVersion lets the uplink keep a version that both ends have forgotten, after the revert of a watched file.
+const ExemptionForgottenVersion Exemption = "forgotten-version"
+
 // The exemptions for a delta or an inquiry that the base cannot use.
 const (
 	exemptionOutdatedInquiry  Exemption = "outdated-inquiry"
@@ -55,7 +58,7 @@ const exemptionUnfinishedRepeat Exemption = "unfinished-repeat"
 var allExemptions = []Exemption{
 	exemptionFlippedByte, exemptionDamagedHolder, exemptionUnnamedID, exemptionUnorderedStores, exemptionLostRequest, exemptionUnknownRequest,
 	exemptionLostPush, exemptionDamagedPush, exemptionLostUnprotected, exemptionLostPredecessor, exemptionAbandonedParts, exemptionUnfinishedRepeat,
-	exemptionForgottenHook, exemptionForgottenID, exemptionForgottenRepeat, exemptionForgottenOccupant,
+	exemptionForgottenHook, exemptionForgottenID, exemptionForgottenRepeat, exemptionForgottenOccupant, ExemptionForgottenVersion,
 	exemptionUnackedVersion, exemptionAmbiguousRevert, exemptionUnconfirmed, exemptionExpiredSuccessor, exemptionExportQuota,
 	exemptionOutdatedInquiry, exemptionLostBasis, exemptionReplacedDelta, exemptionReplacementQuota, exemptionReplacedBundle,
 }
