@@ -117,6 +117,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | When | ID | Test | Journal |
 | --- | --- | --- | --- |
 | Basis files block a full base | E10 | `TestBasisFilesDoNotBlockAFullBaseForTwoWeeks` | [E10-basis-budget-restart](E10-basis-budget-restart.md) |
+| A holder outside the forecast delays protection |  | `TestHolderOutsideTheForecastDelaysNoProtection` | [protection-in-0.5.0](../protection-in-0.5.0.md) |
 | A dead station keeps its claims | E10 | `TestClaimsOfADeadStationExpireIfItsLastVisitorIsLost` | [E10-late-timeouts](E10-late-timeouts.md) |
 
 ## A key or an enrollment is exposed to a rare fault
