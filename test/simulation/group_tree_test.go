@@ -254,7 +254,8 @@ func (p *process) noteHookRun(path string) {
 		if term := p.contacts.ctx; term != nil {
 			context.AfterFunc(term, excuse)
 		} else { // The hook precedes the listener, which shows the end of the term.
-			excuse()
+			context.AfterFunc(p.lifetime, excuse)
+			p.contacts.callAfterFirstClose(excuse)
 		}
 	}
 }

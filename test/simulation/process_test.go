@@ -179,6 +179,8 @@ type listener[Handler any] struct {
 	ctx     context.Context
 	handler Handler
 	calls   sync.WaitGroup
+	// closeCallbacks await the first ctx.
+	closeCallbacks []func()
 }
 
 // serveCalls returns after ctx and every call have ended.
@@ -193,6 +195,17 @@ func (l *listener[Handler]) setHandler(ctx context.Context, handler Handler) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.ctx, l.handler = ctx, handler
+	for _, callback := range l.closeCallbacks {
+		context.AfterFunc(ctx, callback)
+	}
+	l.closeCallbacks = nil
+}
+
+// callAfterFirstClose requires that the node has not listened yet.
+func (l *listener[Handler]) callAfterFirstClose(callback func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.closeCallbacks = append(l.closeCallbacks, callback)
 }
 
 func (l *listener[Handler]) isListening() bool {

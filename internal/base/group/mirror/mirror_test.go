@@ -316,7 +316,7 @@ func TestContentIsPinnedUntilLessThanATenthOfTheDiskIsFree(t *testing.T) {
 	}
 	w.machines[2].start()
 	w.waitUntilCurrent(w.machines[2])
-	if actual, expected := summarizeFiles(t, w.machines[2].disk), summarizeFiles(t, expected); !maps.Equal(actual, expected) {
+	if actual, expected := summarizeFiles(t, w.machines[2].disk.Crash(nil)), summarizeFiles(t, expected); !maps.Equal(actual, expected) {
 		t.Errorf("the member has %d files, expected %d", len(actual), len(expected))
 	}
 
@@ -332,6 +332,23 @@ func TestContentIsPinnedUntilLessThanATenthOfTheDiskIsFree(t *testing.T) {
 			t.Errorf("member %d keeps nothing for the absent one", m.id)
 		}
 	}
+}
+
+func TestAbsentMemberGetsTheFilesWhoseContentIsNoLongerPinned(t *testing.T) {
+	const fileCount = 12
+	w, expected := newWorld(t), newDisk(t)
+	w.machines[2].cutPower(nil)
+	for id := range uint64(fileCount) {
+		path, content := fmt.Sprint("/work/output/", id), generateBytes(id, blobBytes)
+		requireSuccess(t, deliverFile(w.fs, path, id, content), deliverFile(expected, path, id, content))
+	}
+	w.waitUntilCurrent(w.machines[:2]...)
+	for _, m := range w.machines[:2] {
+		m.disk.SetCapacity((fileCount + 1) * blobBytes)
+		waitUntil(t, "the oldest content is released", func() bool { return m.getProgress().PinnedBytes <= 2*blobBytes })
+	}
+	w.machines[2].start()
+	w.compareFiles(expected)
 }
 
 func TestFollowerKeepsWhatIsInTheWayOfADelivery(t *testing.T) {

@@ -59,3 +59,13 @@ func TestVersionOfARestoredStoreFollowsItsIncrementAfterTheClockIsSetBack(t *tes
 		t.Error("the increment is newer, expected the version")
 	}
 }
+
+// A store that runs from a disk image adds no offset to its numbers. If its clock is behind, the base raises that of its version.
+func TestIncrementFollowsARaisedVersionOfADiskImage(t *testing.T) {
+	knownbug.Expect(t, "raised-version-outranks-increment", "the version is newer")
+	version := &history.Entry{ID: manifest.FileID{Sequence: 3}, Version: 99, AcceptedAt: 8}
+	increment := &history.Entry{ID: manifest.FileID{Sequence: manifest.FirstPartSequence}, Version: 6, AcceptedAt: 9}
+	if Order(compareRuns).IsNewer(version, increment) {
+		t.Error("the version is newer, expected the increment")
+	}
+}
