@@ -46,3 +46,31 @@ The random histories need not find the second: 300 with `-enable base-group,bit-
 | 5d1ac0ce | 2 | 0, so the run fails |
 
 Any change of the code could thus fail CI. Random histories with only watches, requests, crashes and link faults now follow until the rule has applied three times. That took 6 and 19 of them.
+
+## The changes since ebd83c81
+
+Another model, which had written none of them, read these.
+
+| Change | What it no longer checked or said | Now |
+| --- | --- | --- |
+| The simulation excused every hook run that preceded its leader's listener (seed 4219740). | That run's removal never had to reach the other members, however long the term lasted. | It is excused only if the term ends within 45 s, like any other. At a0296a0a the seed fails with the old rule and passes with this one. |
+| It infers no ack of a bundle after a failover and a lost station (4013799). | Relays keep that bundle until the operator expires it. No page said so. | A known issue, without a test. |
+| It counts a holder with an earlier flipped byte as damaged (4127448). | The rule for whole files did the same, but P3 did not name the limit. | P3 does. |
+| `TestIsNewerOrdersIncrementsAndVersions` moved its raised version to a restored store. | The base raises any number that is not above the path's latest, so also that of a disk image whose clock is behind. Its later increments then count as older. I read that in the code, and did not run such a station. | The old row is an expected failure, with a known issue. |
+| `TestAbsentMemberPinsATenthOfTheDiskAtMost` was replaced. | The member no longer returned after the release of its content, and its files were not compared after a power loss. | Both checks are back, and pass. |
+| The known issues were rewritten. | [A5](A5-added-hook.md) was dropped again for the reason that is refuted above, and so were one case of F9 and the untraced failures. The remedy `--accept-versions` lacked its risk (5044889). | They are back. |
+
+| Change that stands | Reason |
+| --- | --- |
+| A link keeps its delivery, and a removal during a copy counts for both. | It needs the same path, bytes and time. |
+| A request is unknown after its leader's term, and leaderless time does not count for a hook. | No client can know the former, and `ensureLeader` bounds the latter. |
+| More rounds while a station shows `store_behind` | They are bounded, and the final rules are unchanged. |
+| The case of a torn directory has no empty file. | `e2fsck` leaves no trace of it, so it looks like a file that an uplink took. P2 names that limit. |
+| A vehicle's contact may grow with the fleet, and no cut piece subscribes to an ack. | [The design changed](../relays-behind-relays.md), and the new test requires every ack. No test bounds that growth now. |
+| The barrier tests mark their disk as quick. | Only such a disk has barriers. |
+| The merged harnesses, the lock of history_check.py, the mutants' detectors, the endurance test of 0.4.0, and `TestRunReturnsWhileTheFileSystemHangs` | Their verdicts are the same or stricter. |
+
+### Untraced failures
+
+The four of [522b87e](random-check-failures-522b87e.md) passed once more, which proves nothing because a seed fixes no timing. [The check of 0.5.0](../promise-check-of-0.5.0.md#errors-of-the-checks)
+lists 5201145 and 5301608 as errors of the checker, but did not find why a relay's dropped piece had no exemption. It traced 5301938 only to its restore.
