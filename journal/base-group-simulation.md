@@ -91,6 +91,7 @@ A seed replays only at its commit. Each cause below is from the seed's trace, an
 | ebd83c81 | 20,900 from 4000000; a panic ends its batch | 7 |
 | 41bf2386, with the rotating outage | 30,000 from 4100000 | 8 |
 | a0296a0a | 20,400 | 3 |
+| dd44d63a | 20,100 from 4300000 | 1 |
 
 Each sweep has found faults that the one before had missed, so a sweep without a failure bounds their rate and no more.
 
@@ -103,6 +104,7 @@ Each sweep has found faults that the one before had missed, so a sweep without a
 | 4110063, 4122710 | **a file was delivered twice** | The base takes a staged file for proof that its rename has not happened. A former leader's removal of its staging was neither awaited nor synced. Its successor delivered the same file and died before it had logged that. Only the rotating outage brought the first one back at that moment. | A leader durably empties its staging unless the last command is of its own last term. Trusting every committed intent instead would lose a file whose rename was refused. |
 | 4018627 | Raft panicked | A confirmation that follows its commit produces no output, so the leader's table of matches lagged by up to a tick. An image that started within it was not told what it had lost. | Each flush updates the table. |
 | 4102184, 4125092 | **older bytes under a newer version's name** in one member's `versions/` | A copy onto a copied tree kept the occupant of a path that had changed, because its first source lacked the file. | It sets the occupant aside, so that another member supplies the file. |
+| 4306707 | **older bytes at two paths** of one member's output tree, and three files missing | The source's uplink took the files after the export had listed them. The copy got "absent" for their content, kept the occupants, and asked no other member, because a listed name counted as supplied. Reading the code showed a second race: a file taken between the export's two passes got no entry at all. | Both now have the effect of a file taken before the export: the copy clears the changed name, and another member supplies it. The test takes the file before each of the source's four accesses. |
 | 3018618 | a removed file stayed in `growing/` | A resumed copy of everything knew no changes. | It removes or replaces what its first attempt has placed, by the source's change log. |
 | 4218091 | a member lacked three files | **That fix.** The change log merged a delivery into the removal of its occupant, so the resumed copy removed a current file. | The log keeps both, and the copy spares what its source has. |
 | 3012025 | a link appeared twice | The first source lacked it, so the copy removed it, and the second supplied it. | A name in `versions/` is never reused, so its occupant stays. |

@@ -288,7 +288,8 @@ func (e *export) walk(n name, visit func(name, fs.FileInfo) error) error {
 	return err
 }
 
-// listEntries visits the absent names with the children first, and then the others by area with the parents first.
+// listEntries visits the absent names with the children first, and then the others by area with the parents first. The
+// changed names that another program has taken meanwhile come last.
 func (e *export) listEntries(ctx context.Context, visit func(*entry) error) error {
 	type linkTarget struct {
 		info fs.FileInfo
@@ -312,18 +313,27 @@ func (e *export) listEntries(ctx context.Context, visit func(*entry) error) erro
 	}
 	isExported := func(info fs.FileInfo) bool { return info != nil && (info.IsDir() || info.Mode().IsRegular()) }
 	changed := slices.Sorted(maps.Keys(e.changes))
-	for _, n := range slices.Backward(changed) {
-		if info, err := e.lookUp(n); err != nil {
-			return err
-		} else if !isExported(info) {
-			absent := &entry{kind: entryTaken, name: n, command: e.changes[n].command}
-			if e.changes[n].isRemoved || !e.layout.isContent(n) {
-				absent.kind = entryRemoved
-			}
-			if err := visit(absent); err != nil {
+	isVisited := make(map[name]bool, len(changed))
+	visitAbsent := func() error {
+		for _, n := range slices.Backward(changed) {
+			if isVisited[n] {
+				continue
+			} else if info, err := e.lookUp(n); err != nil {
 				return err
+			} else if !isExported(info) {
+				absent := &entry{kind: entryTaken, name: n, command: e.changes[n].command}
+				if isVisited[n] = true; e.changes[n].isRemoved || !e.layout.isContent(n) {
+					absent.kind = entryRemoved
+				}
+				if err := visit(absent); err != nil {
+					return err
+				}
 			}
 		}
+		return nil
+	}
+	if err := visitAbsent(); err != nil {
+		return err
 	}
 	for _, area := range e.layout.Areas {
 		isWhole := e.need == needsEverything || e.need == needsState && !area.IsContent
@@ -332,6 +342,9 @@ func (e *export) listEntries(ctx context.Context, visit func(*entry) error) erro
 				targetsByInode[vfs.GetStamp(info).Inode] = linkTarget{info, n}
 			}
 			if _, isChanged := e.changes[n]; isExported(info) && (isChanged || isWhole) {
+				if isChanged {
+					isVisited[n] = true
+				}
 				return visit(describe(n, info))
 			}
 			return ctx.Err()
@@ -355,7 +368,7 @@ func (e *export) listEntries(ctx context.Context, visit func(*entry) error) erro
 			}
 		}
 	}
-	return nil
+	return visitAbsent()
 }
 
 // The sizes that stand for a file in the answer to requestExportedFiles.

@@ -44,8 +44,10 @@ type importRun struct {
 	digests digestSet
 	// supplied has the hashName of each name in a content area that the first source has, or another has sent.
 	supplied  map[uint64]bool
-	heldMutex sync.Mutex // also guards supplied during a supplement
+	heldMutex sync.Mutex // also guards takenEntries, and supplied during a supplement
 	held      map[name]receivedFile
+	// takenEntries has the files of the content areas that the first source has listed, and lacked at their request.
+	takenEntries []*entry
 	// listed has the names outside the content areas, if all of them are copied.
 	listed map[name]bool
 	// wasImported has the keys of the files that an interrupted copy or step has placed. Another program may have taken them since.
@@ -148,6 +150,11 @@ func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex u
 		if err == nil {
 			err = run.copyEntries(ctx, entries, run.noteEntry)
 		}
+		for _, e := range run.takenEntries { // Each has the same effect as if it had been taken before the export.
+			if delete(run.supplied, hashName(e.name)); err == nil && e.command != (serial{}) {
+				err = run.clearTakenName(e)
+			}
+		}
 		for _, n := range removed {
 			if err == nil && !run.supplied[hashName(n)] {
 				err = run.copyOtherEntry(&entry{kind: entryRemoved, name: n})
@@ -231,9 +238,8 @@ func (r *importRun) copyEntries(ctx context.Context, entries *response, isSelect
 		}
 		switch {
 		case !isSelected(e):
-		case e.kind == entryTaken && (r.wasImported[e.computeKey()] || r.layout.findArea(e.name).HasUniqueNames): // It may have the only copy of that version.
-		case e.kind == entryTaken && r.need == needsEverything:
-			err = r.setOccupantAside(e.name)
+		case e.kind == entryTaken:
+			err = r.clearTakenName(e)
 		case e.kind != entryFile:
 			err = r.copyOtherEntry(e)
 		case e.linked != "":
@@ -281,6 +287,17 @@ func (r *importRun) copyOtherEntry(e *entry) (err error) {
 		return nil
 	}
 	return err
+}
+
+// clearTakenName is for a changed name whose file the first source lacks. It removes an older version, so that a supplement fills the name.
+func (r *importRun) clearTakenName(e *entry) error {
+	switch {
+	case r.wasImported[e.computeKey()] || r.layout.findArea(e.name).HasUniqueNames: // It may have the only copy of that version.
+		return nil
+	case r.need == needsEverything:
+		return r.setOccupantAside(e.name)
+	}
+	return r.copyOtherEntry(&entry{kind: entryRemoved, name: e.name})
 }
 
 // setOccupantAside is for a file that is probably an older version, which a later link or leader would take for the newest.
@@ -373,6 +390,11 @@ func (r *importRun) receiveFile(source *response, observer io.Writer, e *receive
 		if err == nil && !r.layout.isContent(e.name) {
 			file, err = r.fs.OpenFile(path, os.O_RDONLY, 0)
 		}
+	}
+	if sizeBytes == sizeAbsent && source.err == nil && !r.isSupplement && r.layout.isContent(e.name) {
+		r.heldMutex.Lock()
+		r.takenEntries = append(r.takenEntries, e.entry)
+		r.heldMutex.Unlock()
 	}
 	if sizeBytes < 0 {
 		return file, cmp.Or(source.err, err)

@@ -230,6 +230,42 @@ func TestCopiedTreeKeepsNoOlderVersionAtAPath(t *testing.T) {
 	}
 }
 
+// The source accesses the path twice for its entries, and twice for its content. Its uplink takes the file before one of those accesses.
+func TestCopyReplacesAnOlderVersionIfTheNewerIsTakenDuringTheExport(t *testing.T) {
+	const path = "/work/output/file"
+	for _, need := range []string{"changes", "everything"} {
+		for accessNumber := int64(1); accessNumber <= 4; accessNumber++ {
+			t.Run(fmt.Sprint(need, "/", accessNumber), func(t *testing.T) {
+				w := newWorld(t)
+				requireSuccess(t, deliverFile(w.fs, path, 1, []byte("older")))
+				w.waitUntilCurrent(w.machines...)
+				source, m := w.machines[0], w.machines[2]
+				if m.cutPower(nil); need == "everything" {
+					requireSuccess(t, mirror.Reset(m.disk, layout, mirror.TreeCopied))
+				}
+				requireSuccess(t, deliverFile(w.fs, path, 2, []byte("newer")))
+				w.waitUntilCurrent(w.machines[:2]...)
+				w.dropLog()
+				var accessCount atomic.Int64
+				takeFile := func(accessedPath string) {
+					if accessedPath == path && accessCount.Add(1) == accessNumber {
+						_ = source.disk.Remove(path) // The test checks that it is absent.
+					}
+				}
+				source.beforeAccess.Store(&takeFile)
+				m.start()
+				w.waitUntilCurrent(m)
+				if _, err := source.disk.Stat(path); err == nil {
+					t.Errorf("the source has %s after %d accesses, expected it to be taken", path, accessCount.Load())
+				}
+				if content, err := vfs.ReadFile(m.disk, path); string(content) != "newer" {
+					t.Errorf("%s has %q and the error %v, expected the newer version", path, content, err)
+				}
+			})
+		}
+	}
+}
+
 func TestSecondSupplementRepeatsNoFileThatAnUplinkHasTaken(t *testing.T) {
 	const path = "/work/output/file"
 	w := newWorld(t)

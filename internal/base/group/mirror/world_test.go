@@ -58,6 +58,8 @@ type machine struct {
 	beforeMutation func(r *run, op vfs.Op, path string)
 	run            atomic.Pointer[run] // nil while the machine is off
 	beforeRequest  func()
+	// beforeAccess, unless nil, precedes each operation on the disk.
+	beforeAccess atomic.Pointer[func(path string)]
 	// isIsolated keeps commands and content from the machine.
 	isIsolated atomic.Bool
 }
@@ -125,6 +127,9 @@ func (m *machine) start() {
 	r.lifetime, r.stop = context.WithCancel(context.Background())
 	remainingCount, beforeMutation := m.operationsUntilPowerLoss.Swap(0), m.beforeMutation
 	disk := vfs.Inject(m.disk, func(op vfs.Op, path string) error {
+		if beforeAccess := m.beforeAccess.Load(); beforeAccess != nil {
+			(*beforeAccess)(path)
+		}
 		if beforeMutation != nil && op.IsMutation() {
 			beforeMutation(r, op, path)
 		}
