@@ -63,6 +63,7 @@ type Node struct {
 	// Takeovers is notified of each fact that may change what a station must export.
 	Takeovers concurrency.Signal
 
+	fileSystem    vfs.FS
 	unofferedFile unofferedFile
 	archiveTimes  archiveTimes
 
@@ -137,6 +138,7 @@ func Open(options Options) (*Node, error) {
 		Logger:         options.Logger,
 		Epoch:          epoch,
 		Lineage:        runs,
+		fileSystem:     options.FS,
 		unofferedFile:  unofferedFile{fileSystem: options.FS, path: filepath.Join(options.StoreDirectory, "unoffered")},
 		archiveTimes:   archiveTimes{fileSystem: options.FS, path: filepath.Join(options.StoreDirectory, "archive-times")},
 		ReadAheadSlots: concurrency.NewSemaphore(readAheadSlotCount),
@@ -248,6 +250,9 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 		} else if firstErr == nil {
 			firstErr = err
 		}
+	}
+	if err := n.confirmLeadership(valid); err != nil {
+		return nil, err
 	}
 	n.WithState(func(s *State) {
 		hasNewKeys := false

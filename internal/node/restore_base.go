@@ -8,6 +8,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/node/lineage"
+	"courier/internal/storage/vfs"
 )
 
 // This file is what the base does after its restore. restore_station.go has the station's answer.
@@ -137,6 +138,17 @@ func (n *Node) defendTakeover() {
 	case token != 0 && (latest == nil || latest.Token != token && !slices.Contains(latest.Replaced, token)):
 		n.publishTakeover(token)
 	}
+}
+
+// confirmLeadership fails at a deposed leader of a base group if records has one of an unknown run of this base. That run
+// may be its successor's, which would obey a takeover. The caller does not hold the mutex.
+func (n *Node) confirmLeadership(records []*custody.Record) error {
+	if n.Identity.Role == fleet.RoleBase && slices.ContainsFunc(records, func(record *custody.Record) bool {
+		return record.Author == n.Identity.ID && !n.Lineage.GetState().HasRun(record.Version.Epoch)
+	}) {
+		return vfs.ConfirmLeadership(n.fileSystem)
+	}
+	return nil
 }
 
 // checkOwnRecord looks for another base in a record of this base that is about to be merged. A

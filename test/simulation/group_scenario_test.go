@@ -1,13 +1,16 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"courier/internal/api"
 	"courier/internal/storage/vfs"
+	"courier/test/promises/rules"
 )
 
 // runGroupScenario runs script on a group of three that retains 4 KiB of its log.
@@ -129,5 +132,30 @@ func TestScenarioEmptyMemberElectsNobody(test *testing.T) {
 		if t.passTime(time.Minute); g.findLeader() != nil {
 			t.requireSuccess(fmt.Errorf("a member serves without the acked file: %s", g.describeMembers()))
 		}
+	})
+}
+
+// A relay is in contact with a leader that is cut off from the other members, and with its successor. The former sees the
+// records of a run that it does not know, and must not announce a takeover. The two terms overlap only after some election timeouts.
+func TestScenarioDeposedLeaderAnnouncesNoTakeover(test *testing.T) {
+	runGroupScenario(test, nil, func(t *trial, first *machine, followers []*machine) {
+		g, relay := t.group, t.relays[0]
+		t.startContact(relay, first, &link{minDuration: 10 * time.Second})
+		t.passTime(time.Second)
+		t.openLinks.Clear() // The relay has a second contact with a node of that name.
+		end := time.Now().Add(10 * time.Second)
+		first.mutedUntil, first.deafUntil = end, end
+		for g.base == first && time.Now().Before(end) {
+			time.Sleep(5 * time.Millisecond)
+			if index := slices.IndexFunc(followers, func(m *machine) bool { return !m.isFollower() }); index >= 0 {
+				g.base = followers[index]
+			}
+		}
+		t.runContact(relay, g.base)
+		status, err := statusEndpoint.Call(context.Background(), g.base.getClient(), api.Empty{})
+		t.requireSuccess(err)
+		t.requireCondition(!slices.ContainsFunc(status.Warnings, func(warning rules.Warning) bool {
+			return warning.Code == "history_lost" || warning.Code == "cloned_identity"
+		}), "the base has taken its former leader for another base")
 	})
 }
