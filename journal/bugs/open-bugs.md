@@ -153,6 +153,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | `TestSuccessorPassesARelayThatIsFullOfItsWaitingPredecessor`, `TestScenarioStationKeepsItsAcksOnADiskThatRefusesOverwrites` | [import-finds-after-review](import-finds-after-review.md) |
 | `TestScenarioBundleFitsASmallBaseOfWhichTheStationHasNotHeard`, `TestLateRecordOfTheLostBaseBeginsNoSecondTakeover`, `TestUploadThatDeletesItsFileSurvivesAKillOnADiskThatRefusesWrites`, `TestVersionOfARestoredStoreFollowsItsIncrementAfterTheClockIsSetBack` | [promise-check-of-0.5.0](../promise-check-of-0.5.0.md#open) |
 | `TestIncrementFollowsARaisedVersionOfADiskImage` | [review-of-changed-checks](review-of-changed-checks.md#the-changes-since-ebd83c81) |
+| `TestScanContinuesAfterARebuildOfTheTable`, `TestRemovedVersionStaysAbsentAfterAPowerLoss` | [client-check-of-0.5.0](../client-check-of-0.5.0.md) |
 | `TestRestoredBaseAddsAReturnedRequestToItsOwn` | [relay-drops-request-of-lost-base](relay-drops-request-of-lost-base.md) |
 | `TestBaseRecognizesItsRecordAfterManyFailedStarts` | [restart-loop-makes-base-hold-files](restart-loop-makes-base-hold-files.md) |
 | `TestUnloadedFileSurvivesACrashOfTheBase` | [field-test-bundles-and-contacts](../field-test-bundles-and-contacts.md) |
