@@ -56,6 +56,15 @@ An ack names no path, so the base cannot tell a forgotten version of this file f
 The case `content/revert_of_released_station_is_dropped` is one half of a third pair. Without a change time, that revert equals every untouched file of the archive. Treating the missing time as a change would pass the case,
 and bring back the first fix's repeat of a whole archive that nobody has touched. I left it open. Upgrading the station ends it.
 
+## An imported revert
+
+One default run of `TestPromisesHoldUnderFaults` failed with seed 2, because the hook last ran for B. Another program had taken the first A before its hook, so that A was never archived. The station lost
+its store and sent A again. The base delivered B and that A, and was restored to before both, 0.7 s later and before the second A's hook.
+
+`classifyImport` calls a row a duplicate if an earlier copy still awaits its upload, so the second A got no hook. The base warned `history_incomplete`. `TestImportedRevertIsNoDuplicateOfAnUnarchivedCopy` is expected to fail,
+and passes if the first A is archived. P5's limit covers only a watched file, so the check has no exemption for this. A fix would let an awaited copy stand in only
+if `FollowsLatestDirectly` holds. That adds resends after a restore, and I had no time to sweep it.
+
 ## Tests
 
 `TestInquiryIsNoDuplicateWhileAForgottenVersionIsPossible` fails without the first fix, and three rows of `TestInquiryIsJudgedByWhetherItsSourceWasWrittenAgain` without the second. There is no case with real processes.
