@@ -40,7 +40,7 @@ BASE_DIRECTORY=DISK bench/scale/run_shares.sh ./courier load /dev/shm/run 8,8,8,
 The host delayed the first old trial by 58 CPU seconds, and the others by up to 7. I did not measure the three changes alone. The profiles had suggested up to 1.85 times, and this load gave 1.1. The same comparison with 500 stations ran into my timeout on an overloaded host.
 
 On separate machines (38a222f7, one run each), the million files took 65.5 s instead of 70 at a single base, with a typical delay of 4.4 s instead of 9. **A group of three took 86.7 s instead of 80.** Those were other
-machines, so I cannot say whether the extension has cost the group anything.
+machines. [Alternating trials on one VM](base-group-throughput.md#no-regression-from-the-batch-extension) show no regression with one station.
 
 ## What stands in the way
 

@@ -45,9 +45,47 @@ On a busy machine files of 1 kB went from 33% of `cp` and `sync` to 59 to 66%. `
 
 The second alone changed nothing visible (median 4.5 s, at most 4.8). With both it is 2.5 s, and at most 2.6, in 9 trials on a busy machine.
 
+## The leader's extra CPU time
+
+One run had shown 47 CPU seconds at a leader with followers and 19 without. I first blamed the followers, and then the kernel's lock of renames. Both guesses were wrong: the CPU time is bimodal, and a group of one has the slow mode too.
+
+These trials deliver 60,000 files of 1 kB on an idle 32-core VM, with each member on its own ext4 in memory (`TMPDIR=/dev/shm DISK_GB=1 WORKLOADS=1kB bench/count/group.py BINARY throughput`, dd44d63a). A cell has seconds, and the leader's CPU seconds.
+
+| Trial | Single base | Group of one | Three members |
+| --- | --- | --- | --- |
+| 1 | 3.57; 11.6 | **5.43; 41.3** | 5.26; 18.4 |
+| 2 | 3.23; 11.2 | 3.79; 13.8 | 4.50; 15.1 |
+| 3 | 3.71; 12.5 | 4.08; 15.3 | 4.66; 15.5 |
+| 4, on a second VM | 4.24; 14.3 | 4.35; 14.7 | 5.53; 17.6 |
+| 5 | 4.05; 12.8 | 4.50; 15.7 | 5.42; 16.9 |
+| 6, which the host delayed by 64 CPU seconds | 4.42; 14.7 | 5.55; 18.8 | **10.73; 63.4** |
+
+**In the slow mode the store treats its disk as a hard disk.** It does so until a batch has taken at most 50 ms, or the last fsync of a batch's intents at most 4 ms (`runDeliverer`). Until then each file gets its own fsync, on up to 1,024 threads, and
+batches have pauses and no pipeline. A base that starts with a backlog may have no such batch, and a group's batch also includes its commits. Two profiles of slow runs on a busy VM have `FindDeviceOffset`, which only that mode calls, no barrier, and 9 of 23 or 24 CPU seconds in `runBatches`.
+The mode appeared in 4 of 18 idle trials of groups (with the two other builds below), and in none of 9 of a single base. It ends for good with the first quick batch, so it affects the first burst after a start or, presumably, a failover. The leader on separate machines used barriers, so it does not explain that run.
+
+| Three members with a forced mode | Seconds; the leader's CPU seconds | Trials that the host delayed |
+| --- | --- | --- |
+| never quick (`maxQuickPause = 0`) | 6.11; 40.6 | 7.00; 49.5 and 11.59; 74.5 |
+| quick from the start | 4.51; 15.3 | 7.00; 21.7, and one cut off by my timeout |
+
+So the mode costs about 25 CPU seconds and a quarter of the rate. It is not fixed, because the trace came too late for the tests of a release. Two candidates are untried: the shortest fsync of a batch's intents instead of the last, and timing a few small writes with fsyncs when the store opens.
+
+**In the quick mode** a leader needs a quarter to a half more CPU time than a single base. In profiles of 90,000 files on a busy VM (16.2 against 12.3 s), 1.45 s is `addDelivery`, which reads each file again, and 1.0 s is more garbage collection, for 1,505 MB of allocations against 786.
+
+**Fewer allocations gained no time, and were not kept.** A recycled buffer for each segment, releasing each file's bytes once they are encoded, and one concatenation of a chunk's intents reduced the allocations of that path from 382 to about 225 MB.
+Three members then took 4.66 s with 15.8 CPU seconds, which is within the range above, and had the slow mode in the two other trials (6.46 and 6.10 s).
+
+## No regression from the batch extension
+
+In alternating trials, three members took 5.58, 4.74 and 4.67 s at c863d389, and 5.26, 4.50 and 4.66 s at dd44d63a. A single base took 3.52, 3.80 and 3.73 s, against 3.57, 3.23 and 3.71. That load has one station; the burst of 500 stations was not repeated.
+A comparison with 120,000 files on the VM's shared device ran into my timeouts, and gave one figure: 13.1 s for three members at c863d389.
+
 ## What stands in the way
 
-- **On one busy machine** three members reach 53 to 63% of a single base, which has itself become half as fast again.
+- **On one idle machine** three members reach 68 to 80% of a single base (median 75%), and a group of one 85 to 98% outside the slow mode. The rest is the second read, the garbage and the commits.
+- **The history's fsync is a command behind the renames.** In 40 s on separate machines (38a222f7), the deliverer waited 21 s for it, the committer 20 s for a slot, and renames were applied for 19 s. Commands are applied in order, so I expect
+  little from more slots. Letting the history overtake would change the order of writes, and is untried.
 - **On separate machines** a burst of a million small files beside files of 30 MB reached about 4,500 files a second against 7,000 (27e32709, one run, with a failover in it). The deliverer spent 21 s of 80 packing and 30 s waiting for commits, of which the renames took 24.
 - **A batch below 4,096 files has no pipeline,** so its two round trips add to the cycle. Planning the next batch during them would need the history's rows before their commit.
 - **Files of 32 KiB to 8 MiB are created on a follower before the commit,** 46 s of a follower's 120 in a fleet with mixed sizes. Copying them ahead from the assembly, or packing up to 256 KiB, are untried.
