@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -36,6 +37,8 @@ type process struct {
 	isKilled atomic.Bool
 	// refusesWrites makes even an overwrite fail, as on a full disk with copy-on-write.
 	refusesWrites atomic.Bool
+	// refusesWritesAfterDelivery sets refusesWrites at the next rename into the output directory.
+	refusesWritesAfterDelivery atomic.Bool
 	// mutationsUntilKill counts down to a kill in the middle of whatever the node is doing.
 	mutationsUntilKill atomic.Int64
 }
@@ -95,6 +98,8 @@ func (p *process) interceptOperation(op vfs.Op, path string) error {
 		return syscall.ENODEV
 	} else if op == vfs.OpWrite && p.refusesWrites.Load() {
 		return syscall.ENOSPC
+	} else if op == vfs.OpRename && p.refusesWritesAfterDelivery.Load() && strings.HasPrefix(path, outputDirectory) {
+		p.refusesWrites.Store(true)
 	}
 	return nil
 }
