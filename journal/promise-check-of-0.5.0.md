@@ -21,6 +21,7 @@ The base group has [its own entry](base-group-simulation.md).
 | cd4dc080, before the fix of 5109673 | history check from 105300: 16 without a store loss, 8 with one and 8 with three | 32 of 32 |
 | cd4dc080 | long trials from 5100 | 20 of 20 |
 | shortly before dc889793 | simulation from 11200000, `-enable base-restore,revert,hook-failure,base-disk-loss,remove-when -disable small-relay` | 900 of 900 |
+| e6aef964 | [the final sweep](#the-final-sweep): simulation from 6000000 | 100,169 of 100,200 |
 
 The first 32 long trials injected 3,515 faults on nodes and 2,579 on links. Of 64,640 accepted files, 51,493 were delivered and 792 expired. The other 12,355 were lost with their station's
 store, and were not `protected` against that. That is 19%, against 8% at release 0.3.0 with 4,599 link faults. I attribute it to the fewer contacts on the busy machine, and did not test that. The later 20 lost 22% with 1,538 link faults.
@@ -75,6 +76,25 @@ For 105205 I had seen the window between the two saves when I fixed 105119, and 
 
 **The second takeover** protects against a disk image of the restored base, whose lost runs look the same as those of its predecessor. A jump of the gossip generation at each takeover would
 separate them. But peers would then drop the lost base's hints sooner, and the restored base inherits its requests from those.
+
+## The final sweep
+
+I replayed all 31 failures at e6aef964, and changed neither the product nor the checker for them.
+
+| Seeds | Cause | Expected failure |
+| --- | --- | --- |
+| 24 of the 25 of `recover finishes` | The waiting versions above. Each has `small-relay`, a restore or a lost disk of the base, and the warning `version_unconfirmed`. Before the operator accepted the versions, every relay had used over 70% of its quota, and a station had files that could not leave or that the base had no space for. I read those listings, not each history. | as above |
+| 6059278, the 25th | The same deadlock at an earlier step. Seven held versions filled both relays to 99%, and the base still awaited the station's export. I infer that this did not fit. `--accept-versions` then gave two paths to versions that the lost base had superseded, and one path kept its older version. | as above |
+| 6003106 | Two files were lost, outside P3. Their loss tolerance was 0, and they were `protected` in a bundle on relay-1. The operator expired a third member, so the station gave relay-2 a new bundle and expired the first. Relay-2, the base's disk and the station were then destroyed. Relay-1 still had enough pieces, and dropped them when the expiry reached it. The station had last listed both files as `accepted` without a holder, but the checker keeps the holders of the last `protected` listing. | `TestScenarioRetiredBundleOutlastsTheLossOfItsSuccessor` |
+| 6087842, 6091973, 6095952 | As 5025349 below. A station that had lost its store offered a file again under a second ID. The base acked that, and a restore lost the ack. The station lost its store again, so nobody can complete that ID. It is listed as `source-lost`, and its pieces stay although the content is delivered. An expiry frees them (`TestScenarioExpiryFreesAnInquiryWhoseAckIsLost`). | `TestScenarioAckedInquiryIsFreedAfterBothEndsLoseTheirStores` |
+| 6058572 | The base's disk filled between a file's rename and the write of the delivery log. The base lists the file as delivered from the rename on, and acks it only after that write. Contacts were `done` meanwhile. | `TestScenarioFullBaseAcksTheFileThatItListsAsDelivered` |
+| 6064032 | A restored station reused the gossip generation of its lost run, with a lower epoch, so its peers ignored its hints. It raises its generation when it receives a hint of that run. But a power cut at the base had left only catalogue records, which the acks made obsolete before the relay met the station. Every file was delivered. | `TestRestoredStationSupersedesALostRunWhoseHintsAreObsolete` |
+
+With a loss tolerance of 1, the scenario of 6003106 keeps the first bundle and delivers the file (`TestScenarioRebundledMemberKeepsItsLossTolerance`).
+The scenario of the second ID fails in 40 of 40 runs with the seeded runtime, which adds disk latency, and in 0 of 40 without it. I did not find what frees the ID there, so its test needs that runtime.
+
+**Fixes that were not built.** For 6064032 the station could raise its generation on the peer's hello, which names the lost run. The station has not signed that statement, so a stolen relay could raise its generation at will.
+For 6058572 an ack before the log's write would risk a second delivery after a crash, and a later listing would call a file pending that is in the tree.
 
 ## Errors of the checks
 

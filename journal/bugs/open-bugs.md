@@ -157,6 +157,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | `TestScanContinuesAfterARebuildOfTheTable`, `TestRemovedVersionStaysAbsentAfterAPowerLoss` | [client-check-of-0.5.0](../client-check-of-0.5.0.md) |
 | `TestRestoredBaseAddsAReturnedRequestToItsOwn` | [relay-drops-request-of-lost-base](relay-drops-request-of-lost-base.md) |
 | `TestBaseRecognizesItsRecordAfterManyFailedStarts` | [restart-loop-makes-base-hold-files](restart-loop-makes-base-hold-files.md) |
+| `TestScenarioRetiredBundleOutlastsTheLossOfItsSuccessor`, `TestScenarioAckedInquiryIsFreedAfterBothEndsLoseTheirStores`, `TestScenarioFullBaseAcksTheFileThatItListsAsDelivered`, `TestRestoredStationSupersedesALostRunWhoseHintsAreObsolete` | [promise-check-of-0.5.0](../promise-check-of-0.5.0.md#the-final-sweep) |
 | `TestUnloadedFileSurvivesACrashOfTheBase` | [field-test-bundles-and-contacts](../field-test-bundles-and-contacts.md) |
 | `TestWildcardAuthorityCoversEveryPort`, `TestFirstMarkerLeavesWhenASecondSetReplacesAMember` | [archive-trial](../archive-trial.md) |
 | `TestUsedUpBudgetRefillsAtAStationThatIsMostlySwitchedOff`, `links/released_station_on_link_gives_relays_nothing`, `links/unanswered_peer_address_exceeds_link_budget` | [metered-links-as-an-operator](metered-links-as-an-operator.md) |

@@ -59,6 +59,9 @@ func runRetiredBundleScenario(test *testing.T, lossTolerance int) {
 
 // Only the lost base had the ack, and only the station's lost store could send the content.
 func TestScenarioAckedInquiryIsFreedAfterBothEndsLoseTheirStores(test *testing.T) {
+	if !isRuntimeSeeded {
+		test.Skip("needs the runtime and the disk latency of test/simulation/run")
+	}
 	knownbug.Expect(test, "inquiry-outlasts-its-ack", "relay-1 keeps the pieces")
 	runScenario(test, nil, func(t *trial) {
 		t.loseAckOfInquiry()
