@@ -58,12 +58,15 @@ and bring back the first fix's repeat of a whole archive that nobody has touched
 
 ## An imported revert
 
-One default run of `TestPromisesHoldUnderFaults` failed with seed 2, because the hook last ran for B. Another program had taken the first A before its hook, so that A was never archived. The station lost
+One of 30 default runs of `TestPromisesHoldUnderFaults` failed with seed 2, because the hook last ran for B. Another program had taken the first A before its hook, so that A was never archived. The station lost
 its store and sent A again. The base delivered B and that A, and was restored to before both, 0.7 s later and before the second A's hook.
 
-`classifyImport` calls a row a duplicate if an earlier copy still awaits its upload, so the second A got no hook. The base warned `history_incomplete`. `TestImportedRevertIsNoDuplicateOfAnUnarchivedCopy` is expected to fail,
-and passes if the first A is archived. P5's limit covers only a watched file, so the check has no exemption for this. A fix would let an awaited copy stand in only
-if `FollowsLatestDirectly` holds. That adds resends after a restore, and I had no time to sweep it.
+`classifyImport` called a row a duplicate if an earlier copy still awaited its upload, so the second A got no hook. That copy now stands in only if nothing suggests a version in between:
+an open row, or a later ack that no row explains. `TestImportedRevertIsNoDuplicateOfAnUnarchivedCopy` and `TestScenarioRevertOfAnEmptiedStationGetsItsHookAfterARestore` fail without the fix.
+
+My first version let the copy stand in only if an export vouched for it. That made a delivery of every unarchived repeat from an emptied station, which `TestDuplicateOfAnUnarchivedFileIsImportedAsADuplicate`
+caught. My second counted the imported row's own ack as unexplained. What remains: an unexplained ack of another path, or of a later chunk of the export, can cost a repeated hook or a resend.
+The revert is still missed if B's ack is not at the base during the import.
 
 ## Tests
 

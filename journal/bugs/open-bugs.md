@@ -60,7 +60,6 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | --- | --- | --- | --- |
 | An older lost version is sent again | C12 | `TestRepairOfAnOlderVersionLeavesTheNewestInPlace` | [C12-lost-version-grown-source](C12-lost-version-grown-source.md) |
 | Both ends were restored: a revert | H8 | `TestInquiryIsNoDuplicateIfTheAckOfAForgottenVersionIsLost`, `TestInquiryIsNoDuplicateIfItsChangeTimeIsBehindTheStationsEarlierClock` | [H8-revert-taken-for-duplicate](H8-revert-taken-for-duplicate.md) |
-| The same, if the revert's hook had not run | H8 | `TestImportedRevertIsNoDuplicateOfAnUnarchivedCopy` | [H8-revert-taken-for-duplicate](H8-revert-taken-for-duplicate.md#an-imported-revert) |
 | A station returns to an earlier store | H10 | `TestVersionOfAReturnedStoreTakesThePathIfItsRunEndsUnordered`, `TestLateFileOfAnInterimStoreLeavesThePathToTheReturnedStore` | [returned-store-loses-path](returned-store-loses-path.md) |
 | A non-empty stub of a killed run |  | `TestNonEmptyStubOfAKilledRunBlocksNoVersion` | [stub-blocks-later-versions](stub-blocks-later-versions.md) |
 | A stub is newer than the backup |  | `TestStubThatIsNewerThanTheBackupBlocksNoVersion` | [restored-base-forgets-stubs](restored-base-forgets-stubs.md) |

@@ -354,3 +354,15 @@ func TestRequestedResendOfALostStoreDoesNotWaitIfTheNewStoreHasRepeatedIt(t *tes
 	x.expectUndecided()
 	x.expectTree(map[string]*sourceFile{resend.outputName(): resend})
 }
+
+// Another program has taken the original before its hook ran, and the station has lost the row of the version in between.
+func TestImportedRevertIsNoDuplicateOfAnUnarchivedCopy(t *testing.T) {
+	x, original := newMemoryFixture(t), newSource(1, "a", 10)
+	revert := newSource(3, "a", 0, copyContentOf(original), func(f *sourceFile) { f.ID.Epoch++ })
+	x.sendFiles(original)
+	x.removeOutput()
+	state := newAnsweredState(4, collectIDs(original, newSource(2, "a", 20), revert))
+	state.archival = custody.Archival{HasHook: true, IsRequired: true}
+	x.restoreBase(state, testExport{rows: []*sourceFile{revert}, wasRestored: true})
+	x.expectOutcome(revert, history.Delivered)
+}

@@ -80,16 +80,3 @@ func TestArchiveThatWasCopiedBackIsNotDeliveredAgain(t *testing.T) {
 		})
 	}
 }
-
-// Another program has taken the original before its hook ran, and the station has lost the row of the version in between.
-func TestImportedRevertIsNoDuplicateOfAnUnarchivedCopy(t *testing.T) {
-	knownbug.Expect(t, "H8", "expected the outcome")
-	x, original := newMemoryFixture(t), newSource(1, "a", 10)
-	revert := newSource(3, "a", 0, copyContentOf(original), func(f *sourceFile) { f.ID.Epoch++ })
-	x.sendFiles(original)
-	x.removeOutput()
-	state := newAnsweredState(4, collectIDs(original, newSource(2, "a", 20), revert))
-	state.archival = custody.Archival{HasHook: true, IsRequired: true}
-	x.restoreBase(state, testExport{rows: []*sourceFile{revert}, wasRestored: true})
-	x.expectOutcome(revert, history.Delivered)
-}

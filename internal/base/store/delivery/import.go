@@ -189,6 +189,11 @@ func (p *planner) recordImported(rows []*history.Entry) error {
 		paths[index] = row.PathKey()
 		ids.AddRange(row.ID, 1)
 	}
+	imported := ids.Build()
+	for _, station := range imported.ListStations() {
+		k := p.getKnowledge(station)
+		k.Unexplained = k.Unexplained.Subtract(imported)
+	}
 	p.isUnrelated, _ = r.history.SelectUnrelated(paths) // The lookups of each row report an error.
 	for _, row := range rows {
 		if r.history.Contains(row.ID) {
@@ -205,8 +210,8 @@ func (p *planner) recordImported(rows []*history.Entry) error {
 	if err := r.history.Sync(); err != nil {
 		return err
 	}
-	r.reportDelivered(ids.Build())
-	r.options.Staging.FinishImport(ids.Build())
+	r.reportDelivered(imported)
+	r.options.Staging.FinishImport(imported)
 	r.RequestReview()
 	r.Events.Notify()
 	return nil
@@ -251,12 +256,17 @@ func (p *planner) classifyImport(row *history.Entry) error {
 	isAwaitedCopy := func(other *history.Entry) bool {
 		return other.Outcome != history.Duplicate && archival.IsAwaited(other.ID)
 	}
-	needsOwnHook := archival.IsAwaited(row.ID) && !slices.ContainsFunc(in.Copies, isAwaitedCopy)
-	if needsOwnHook && in.Latest != nil && in.Latest.ContentKey() == row.ContentKey() && r.tree.IsAbsent(r.layout.GetOutputPath(row).String()) {
+	isAwaited, hasAwaitedCopy := archival.IsAwaited(row.ID), slices.ContainsFunc(in.Copies, isAwaitedCopy)
+	needsOwnHook := isAwaited && !hasAwaitedCopy
+	if isAwaited && in.Latest != nil && in.Latest.ContentKey() == row.ContentKey() {
 		if in.OpenRows, err = r.listOpenRows(row, in.Latest); err != nil {
 			return err
 		}
-		needsOwnHook = !in.FollowsLatestDirectly() // Only a revert is worth a resend.
+		if hasAwaitedCopy { // Its hook may have run before that of a version in between.
+			needsOwnHook = in.Order.IsNewer(row, in.Latest) && !in.FollowsLatestDirectly() && in.HasSignOfReplacement()
+		} else if r.tree.IsAbsent(r.layout.GetOutputPath(row).String()) {
+			needsOwnHook = !in.FollowsLatestDirectly() // Only a revert is worth a resend.
+		}
 	}
 	mayBeDuplicate := !needsOwnHook && r.tree.IsAbsent(r.layout.GetVersionPath(row).String())
 	if latest := in.Latest; mayBeDuplicate && latest != nil && latest.SHA256 == row.SHA256 {
