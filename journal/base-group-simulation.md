@@ -92,6 +92,7 @@ A seed replays only at its commit. Each cause below is from the seed's trace, an
 | 41bf2386, with the rotating outage | 30,000 from 4100000 | 8 |
 | a0296a0a | 20,400 | 3 |
 | dd44d63a | 20,100 from 4300000 | 1 |
+| 0836f213 | 20,100 from 4600000 | 2, of which [one is open](#what-remains) |
 
 Each sweep has found faults that the one before had missed, so a sweep without a failure bounds their rate and no more.
 
@@ -105,6 +106,7 @@ Each sweep has found faults that the one before had missed, so a sweep without a
 | 4018627 | Raft panicked | A confirmation that follows its commit produces no output, so the leader's table of matches lagged by up to a tick. An image that started within it was not told what it had lost. | Each flush updates the table. |
 | 4102184, 4125092 | **older bytes under a newer version's name** in one member's `versions/` | A copy onto a copied tree kept the occupant of a path that had changed, because its first source lacked the file. | It sets the occupant aside, so that another member supplies the file. |
 | 4306707 | **older bytes at two paths** of one member's output tree, and three files missing | The source's uplink took the files after the export had listed them. The copy got "absent" for their content, kept the occupants, and asked no other member, because a listed name counted as supplied. Reading the code showed a second race: a file taken between the export's two passes got no entry at all. | Both now have the effect of a file taken before the export: the copy clears the changed name, and another member supplies it. The test takes the file before each of the source's four accesses. |
+| 4612092 | a current file of a copied tree was set aside, and appeared again | **That fix, and the one before it.** The source's uplink took the file during the export, so the copy took the occupant for an older version. The tree had been copied after that delivery. | The other members compare the occupant by its digest first, and it is set aside only if none has confirmed or replaced it. Comparing size and time would keep an older version that has both. The seed passes with this patch at its commit, with the same race, and so do 2,000 new histories. |
 | 3018618 | a removed file stayed in `growing/` | A resumed copy of everything knew no changes. | It removes or replaces what its first attempt has placed, by the source's change log. |
 | 4218091 | a member lacked three files | **That fix.** The change log merged a delivery into the removal of its occupant, so the resumed copy removed a current file. | The log keeps both, and the copy spares what its source has. |
 | 3012025 | a link appeared twice | The first source lacked it, so the copy removed it, and the second supplied it. | A name in `versions/` is never reused, so its occupant stays. |
@@ -138,6 +140,9 @@ The early ack is caught at seed 81. The empty voter, which seed 470 once caught,
 
 ## What remains
 
+- **Seed 4613141 at 0836f213: a relay keeps a delivered bundle for one more round trip.** The leader died during the delivery of the bundle's only member. A successor acked the member but not the bundle, whose staged
+  pieces it lacked, and a flipped byte had left the relay 15 of 16. This is 4013799 with a station that still has its store: it expired the bundle at its next contact, and the relay dropped the pieces within the next round.
+  No file was at risk. The checker infers the bundle's ack from its members, and is unchanged, so such a history still fails.
 - No member checks its copy of the state against another's. A damaged index is repaired only once its member leads, and a copy can spread it.
 - A link in `versions/` that a program has taken comes back if a crash repeats its command. It has the same inode, and the checker does not count it.
 - The change log drops what every member has once it has 4 MiB. A tree from an older image is compared whole, and keeps what the hook has removed since.

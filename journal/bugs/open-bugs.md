@@ -171,6 +171,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | Relays see file sizes | F11 | The format [has no padding](../../docs/security.md#what-sizes-reveal), so there is no expected size. |
 | A kill within a second of a refused `send`, with over 500 refusals | J2 | None was written. |
 | A restored station with thousands of pending files; a power cut with an unsynced source or a `crypt` remote; omitted recipients of a push | | These remainders of fixes were found by reading or in single probes. |
+| A relay keeps a bundle whose members a group has acked | | None was written. [One simulated history](../base-group-simulation.md#what-remains) shows it. |
 | A relay is unlisted | L5 | No message can reach a base on another machine from a relay that was enrolled alone and never ran. |
 
 ## Limits of these tests

@@ -48,6 +48,8 @@ type importRun struct {
 	held      map[name]receivedFile
 	// takenEntries has the files of the content areas that the first source has listed, and lacked at their request.
 	takenEntries []*entry
+	// unverified has the changed names that the first source lacks in a copy of everything. Their occupants may be current.
+	unverified map[name]bool
 	// listed has the names outside the content areas, if all of them are copied.
 	listed map[name]bool
 	// wasImported has the keys of the files that an interrupted copy or step has placed. Another program may have taken them since.
@@ -129,6 +131,7 @@ func (m *Mirror) importFrom(ctx context.Context, from group.MemberID, minIndex u
 	afterIndex := own.index
 	run, startTime := &importRun{
 		Mirror: m, firstSource: from, need: own.need, listed: map[name]bool{}, isOwnName: map[name]bool{}, supplied: map[uint64]bool{}, held: map[name]receivedFile{}, changed: newStep(),
+		unverified: map[name]bool{},
 	}, time.Now()
 	defer func() { run.removeTemporary(slices.Collect(maps.Values(run.held))...) }() // after a failure
 	var imported exportHeader
@@ -290,12 +293,14 @@ func (r *importRun) copyOtherEntry(e *entry) (err error) {
 }
 
 // clearTakenName is for a changed name whose file the first source lacks. It removes an older version, so that a supplement fills the name.
+// A copied tree may already have the newest version, so a copy of everything lets the supplements compare the occupant first.
 func (r *importRun) clearTakenName(e *entry) error {
 	switch {
 	case r.wasImported[e.computeKey()] || r.layout.findArea(e.name).HasUniqueNames: // It may have the only copy of that version.
 		return nil
 	case r.need == needsEverything:
-		return r.setOccupantAside(e.name)
+		r.unverified[e.name] = true
+		return nil
 	}
 	return r.copyOtherEntry(&entry{kind: entryRemoved, name: e.name})
 }
@@ -390,6 +395,11 @@ func (r *importRun) receiveFile(source *response, observer io.Writer, e *receive
 		if err == nil && !r.layout.isContent(e.name) {
 			file, err = r.fs.OpenFile(path, os.O_RDONLY, 0)
 		}
+	}
+	if sizeBytes == sizeUnchanged && source.err == nil && r.isSupplement && r.unverified[e.name] {
+		r.heldMutex.Lock()
+		r.supplied[hashName(e.name)] = true
+		r.heldMutex.Unlock()
 	}
 	if sizeBytes == sizeAbsent && source.err == nil && !r.isSupplement && r.layout.isContent(e.name) {
 		r.heldMutex.Lock()

@@ -310,3 +310,58 @@ func TestResumedCopyKeepsAFileThatHasDisplacedAnOccupant(t *testing.T) {
 		}
 	}
 }
+
+// The copied tree already has the newest version. The uplink of the first source takes its own file before one of the four accesses.
+func TestCopiedTreeKeepsACurrentFileThatItsSourceLacks(t *testing.T) {
+	const path = "/work/output/file"
+	for accessNumber := int64(1); accessNumber <= 4; accessNumber++ {
+		t.Run(fmt.Sprint(accessNumber), func(t *testing.T) {
+			w := newWorld(t)
+			requireSuccess(t, deliverFile(w.fs, path, 1, []byte("older")))
+			w.waitUntilCurrent(w.machines...)
+			source, m := w.machines[0], w.machines[2]
+			m.cutPower(nil)
+			requireSuccess(t, mirror.Reset(m.disk, layout, mirror.TreeCopied), deliverFile(w.fs, path, 2, []byte("newer")))
+			w.waitUntilCurrent(w.machines[:2]...)
+			requireSuccess(t, m.disk.Remove(path), stageFile(m.disk, path, []byte("newer")), m.disk.Chtimes(path, modTime))
+			before, err := m.disk.Stat(path)
+			var accessCount atomic.Int64
+			takeFile := func(accessedPath string) {
+				if accessedPath == path && accessCount.Add(1) == accessNumber {
+					_ = source.disk.Remove(path) // The test checks that it is absent.
+				}
+			}
+			source.beforeAccess.Store(&takeFile)
+			m.start()
+			w.waitUntilCurrent(m)
+			if _, err := source.disk.Stat(path); err == nil {
+				t.Errorf("the source has %s after %d accesses, expected it to be taken", path, accessCount.Load())
+			}
+			after, afterErr := m.disk.Stat(path)
+			if requireSuccess(t, err, afterErr); !vfs.IsSameFile(before, after) {
+				t.Errorf("%s has been placed again", path)
+			}
+			walkFiles(m.disk, layout.SetAsideDirectory, func(path string, _ fs.FileInfo) { t.Errorf("%s exists, expected nothing to be set aside", path) })
+		})
+	}
+}
+
+// No member can confirm that the occupant is current, so a later link or leader must not take it for the newest version.
+func TestCopiedTreeSetsAsideAnOlderVersionIfEverySourceLacksTheNewer(t *testing.T) {
+	const path = "/work/output/file"
+	w := newWorld(t)
+	requireSuccess(t, deliverFile(w.fs, path, 1, []byte("older")))
+	w.waitUntilCurrent(w.machines...)
+	m := w.machines[2]
+	m.cutPower(nil)
+	requireSuccess(t, mirror.Reset(m.disk, layout, mirror.TreeCopied), deliverFile(w.fs, path, 2, []byte("newer")))
+	w.waitUntilCurrent(w.machines[:2]...)
+	requireSuccess(t, w.machines[0].disk.Remove(path), w.machines[1].disk.Remove(path))
+	m.start()
+	w.waitUntilCurrent(m)
+	setAsideCount := 0
+	walkFiles(m.disk, layout.SetAsideDirectory, func(string, fs.FileInfo) { setAsideCount++ })
+	if _, err := m.disk.Stat(path); err == nil || setAsideCount != 1 {
+		t.Errorf("%s has the error %v and %d files are set aside, expected it to be absent and 1 file", path, err, setAsideCount)
+	}
+}

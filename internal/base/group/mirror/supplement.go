@@ -83,6 +83,13 @@ func (r *importRun) supplementContent(ctx context.Context, afterIndex uint64, im
 			r.options.Logger.Info("the copied files are not compared with another member's", "member", peer.ID, "reason", err)
 		}
 	}
+	for _, n := range slices.Sorted(maps.Keys(r.unverified)) {
+		if r.supplied[hashName(n)] {
+			continue
+		} else if err := r.setOccupantAside(n); err != nil {
+			return err
+		}
+	}
 	held := slices.SortedFunc(maps.Values(r.held), func(a, b receivedFile) int { return cmp.Compare(a.name, b.name) })
 	clear(r.held)
 	return r.placeReceived(held)
@@ -98,7 +105,7 @@ func (r *importRun) supplementFrom(ctx context.Context, from group.MemberID, aft
 			_, isHeld := r.held[e.name]
 			isSupplied := r.supplied[hashName(e.name)]
 			r.heldMutex.Unlock()
-			if !isHeld && (isSupplied || !r.isTaken(e) && !r.isOwnName[e.name]) { // An earlier attempt may have placed an older version.
+			if !isHeld && (isSupplied || !r.isTaken(e) && !r.isOwnName[e.name] && !r.unverified[e.name]) { // An earlier attempt may have placed an older version.
 				return false
 			}
 			r.loadDigests()
