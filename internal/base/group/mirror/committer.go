@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"courier/internal/format/wire"
-	"courier/internal/storage/buffer"
 	"courier/internal/storage/concurrency"
 )
 
@@ -157,14 +156,7 @@ func (f *FS) proposeBatch(id serial, batch []*submission, intentOffset int64, pr
 	} else if len(intents) > 0 {
 		operations = append(operations, &operation{kind: kindWrite, name: intentName, offset: intentOffset, data: intents})
 	}
-	encoded := buffer.Acquire(countBytes(operations))
-	defer buffer.Release(encoded) // The segment and the proposal are copies.
-	c := command{kind: commandInline, id: id, body: wire.AppendList(encoded[:0], operations, appendOperation)}
-	for _, o := range operations {
-		if f.layout.isDelivery(o) {
-			o.data = nil // The leader renames the staged file, so the bytes need not stay in the heap until the commit.
-		}
-	}
+	c := command{kind: commandInline, id: id, body: wire.AppendList(make([]byte, 0, countBytes(operations)), operations, appendOperation)}
 	err := f.CheckTerm()
 	if err == nil && (len(c.body) > maxInlineBytes || slices.ContainsFunc(operations, func(o *operation) bool { return o.content != serial{} })) {
 		err, c = f.mirror.saveOwnSegment(id, c.body, operations), describeSegment(id, c.body, operations)

@@ -71,23 +71,15 @@ func (l *Layout) findName(path string) name {
 
 // findArea returns nil unless n is a valid name.
 func (l *Layout) findArea(n name) *Area {
-	if filepath.Clean(string(n)) != string(n) {
-		return nil
-	}
-	return l.findAreaByPrefix(n)
-}
-
-// findAreaByPrefix does not check that n is clean.
-func (l *Layout) findAreaByPrefix(n name) *Area {
 	for index := range l.Areas {
-		if area := &l.Areas[index]; isInside(area.Name, string(n)) {
+		if area := &l.Areas[index]; isInside(area.Name, string(n)) && filepath.Clean(string(n)) == string(n) {
 			return area
 		}
 	}
 	return nil
 }
 
-func (l *Layout) isContent(n name) bool { return l.findAreaByPrefix(n).IsContent }
+func (l *Layout) isContent(n name) bool { return l.findArea(n).IsContent }
 
 // mayBeForeign reports whether another program may have made or taken n.
 func (l *Layout) mayBeForeign(n name) bool {

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io/fs"
-	"slices"
 	"sync"
 	"syscall"
 
@@ -24,9 +23,6 @@ const (
 	maxChunkCount = 2 * maxCommandCount
 )
 
-// intentOverheadBytes is the space for the length and the checksum of an intent.
-const intentOverheadBytes = 12
-
 // MaxCopyAheadCount large files are copied at once. A member that had to refuse one would start it only at the next request.
 const MaxCopyAheadCount = 16
 
@@ -43,7 +39,6 @@ type renameBatch struct {
 
 type chunk struct {
 	submission
-	intents     [][]byte // until they are concatenated in submission
 	sourcePaths []string
 	isRenamed   []bool
 	touched     touchSet
@@ -88,8 +83,7 @@ func (b *renameBatch) addDelivery(sourcePath, path string, mayReplace, isRename 
 	description, isDescribed, copied := f.takeDescription(sourcePath)
 	var intent, digest []byte
 	if isDescribed {
-		intent = make([]byte, 0, len(description.Intent)+intentOverheadBytes)
-		digest, intent = description.SHA256[:], wire.AppendUint64(wire.AppendBytes(intent, description.Intent), xxhash.Sum64(description.Intent))
+		digest, intent = description.SHA256[:], wire.AppendUint64(wire.AppendBytes(nil, description.Intent), xxhash.Sum64(description.Intent))
 	}
 	if description.OccupantPath != "" {
 		o.other, o.offset = f.findName(description.OccupantPath), description.OccupantBytes
@@ -101,12 +95,12 @@ func (b *renameBatch) addDelivery(sourcePath, path string, mayReplace, isRename 
 		copied, err = f.createBlob(sourcePath, o.sizeBytes, digest)
 		o.content, o.digest = copied.id, copied.digest
 	}
-	if isRename && isDescribed {
+	if stagedPath := f.layout.locateContent(o.content, stagedSuffix); isRename && isDescribed {
 		o.sourcePath = f.resolvePath(sourcePath)
 	} else if err == nil && isRename {
-		err = f.disk.RenameNoReplace(sourcePath, f.layout.locateContent(o.content, stagedSuffix))
+		err = f.disk.RenameNoReplace(sourcePath, stagedPath)
 	} else if err == nil {
-		err = f.mirror.linkOrCopy(sourcePath, f.layout.locateContent(o.content, stagedSuffix))
+		err = f.mirror.linkOrCopy(sourcePath, stagedPath)
 	}
 	if err != nil {
 		f.mirror.expireBlob(o.content)
@@ -152,7 +146,7 @@ func (b *renameBatch) appendOperation(o *operation, intent []byte, sourcePath st
 		b.open = &chunk{submission: submission{done: make(chan struct{})}, touched: touchSet{}}
 	}
 	c := b.open
-	c.operations, c.intents, c.sourcePaths = append(c.operations, o), append(c.intents, intent), append(c.sourcePaths, sourcePath)
+	c.operations, c.intent, c.sourcePaths = append(c.operations, o), append(c.intent, intent...), append(c.sourcePaths, sourcePath)
 	if c.isRenamed = append(c.isRenamed, isRename); o.hasBlob() {
 		c.releases = append(c.releases, b.mirror.holdBlobs(o))
 	}
@@ -163,7 +157,6 @@ func (b *renameBatch) appendOperation(o *operation, intent []byte, sourcePath st
 
 // submitChunk requires mutex.
 func (b *renameBatch) submitChunk() {
-	b.open.intent, b.open.intents, b.open.touched = slices.Concat(b.open.intents...), nil, nil
 	b.enqueue(&b.open.submission)
 	if b.submitted, b.open = append(b.submitted, b.open), nil; len(b.submitted) > maxChunkCount {
 		b.finishChunk()
