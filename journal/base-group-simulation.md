@@ -93,6 +93,7 @@ A seed replays only at its commit. Each cause below is from the seed's trace, an
 | a0296a0a | 20,400 | 3 |
 | dd44d63a | 20,100 from 4300000 | 1 |
 | 0836f213 | 20,100 from 4600000 | 2, of which [one is open](#what-remains) |
+| f3528706 | 20,400 from 4700000 | 2, [untraced](bugs/review-of-changed-checks.md#untraced-failures) |
 
 Each sweep has found faults that the one before had missed, so a sweep without a failure bounds their rate and no more.
 

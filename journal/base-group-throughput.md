@@ -73,7 +73,7 @@ So the mode costs about 25 CPU seconds and a quarter of the rate. It is not fixe
 
 **In the quick mode** a leader needs a quarter to a half more CPU time than a single base. In profiles of 90,000 files on a busy VM (16.2 against 12.3 s), 1.45 s is `addDelivery`, which reads each file again, and 1.0 s is more garbage collection, for 1,505 MB of allocations against 786.
 
-**Fewer allocations gained no time, and were not kept.** A recycled buffer for each segment, releasing each file's bytes once they are encoded, and one concatenation of a chunk's intents reduced the allocations of that path from 382 to about 225 MB.
+**Fewer allocations gained no time, and were not kept** (commit c689604c). A recycled buffer for each segment, releasing each file's bytes once they are encoded, and one concatenation of a chunk's intents reduced the allocations of that path from 382 to about 225 MB.
 Three members then took 4.66 s with 15.8 CPU seconds, which is within the range above, and had the slow mode in the two other trials (6.46 and 6.10 s).
 
 ## No regression from the batch extension

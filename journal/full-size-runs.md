@@ -197,4 +197,86 @@ returned after 15 s. Its log says that the others had released that content. The
 8. *Bytes.* Does the whole reference day keep the rate of 100 GB, and what takes the station over 256 MiB? 62 machines with capped disks.
 9. *Count.* Do three days with a group keep the simulator's latency, now that vehicles keep their stations' acks? How long does each command take during that load? 19 machines.
 10. *Limit.* Does a member that returns from a power cut get every file, and does the burst fit in its minute? 10 machines.
-11. Which of 100,000 new histories, and of 20,000 with a group, break a promise? They take 60,000 CPU seconds each time, and run on the machines of question 9.
+11. Which of 100,000 new histories, and of 20,000 with a group, break a promise? 6 to 19 machines, several times.
+
+Each figure is one run.
+
+## The whole reference day
+
+Seed 403 at ebd83c81, with three contacts of 36 s at each end. **All 10,000 files and 400 GB arrived in 8,147 s, 1.28 times the limit of 6,359 s.** That limit counts two passes over the base's disk at its cap,
+one of which is the harness's read. Against one pass, which is what a base without a consumer needs, the run took 2.56 times as long.
+
+| 400 GB, compressed 1.70 times | |
+| --- | --- |
+| accepted bytes: half, 90%, last in s | 3,708, 6,751, 7,613 |
+| delivered bytes | 4,030, 6,994, 8,147 |
+| machines done carrying | 7,824, 8,112, 8,172 |
+| delivery to ack: typical, slowest 1% in s | 16, 23 |
+| station: computing, disk, sending, waiting for a peer | 22%, 4%, 54%, 15% |
+| base: computing, disk, sending, waiting for a peer, waiting for work | 10%, 6%, 47%, 21%, 7% |
+| relays waiting for work | 85% |
+| link bytes from the station, and to the base | 313 GB, 236 GB |
+| peak RSS: station, relay, base in MB | [295](memory-budget.md#floors), 86, 544 |
+
+**The base's reads are the limit up to 90%.** It read 95 MB/s on average, or 1.85 bytes for each delivered one. **The last three files took the last 540 s,** for 11 GB. Each exceeds a contact, so its cut pieces were
+replaced by parity, and the station read at its cap all that time: 55 GB, for a payload of 6.4. That is the next bottleneck, and is not fixed. Resending a cut data piece would read a sixteenth as much, but needs a rule
+for contacts that are shorter than a piece.
+
+I stopped the machines after the last ack, so their final states were not checked. **`merge-parts` also reported seven moments at which a relay knew one or two acks more than there were deliveries.** All came after 5,800 s, and none
+remains if the clocks may differ by 150 ms instead of 100. I infer that they had drifted, and did not measure that.
+
+## Three days with a group
+
+500 stations, 2,000 vehicles, 16 gateways and three members ran at 140 times real time. The last file is offered after 1,851 s, which is the limit. Between the two runs,
+[relays began to carry every station's acks again](relays-behind-relays.md), and the group's copies changed.
+
+| | ebd83c81, seed 41, 19 machines | ee48e2c8, seed 42, 17 machines |
+| --- | --- | --- |
+| delivered of 3,000,753; violations | all; none | all; none |
+| delivered bytes: half, 90%, last in s | 995, 1,750, 2,369 | 1,004, 1,749, 2,450 |
+| machines done delivering | 2,260, 2,297, 2,369 | 2,246, 2,389, 2,450 |
+| `byte_p50`, `byte_p99` in scenario hours | 4.5, 18.2 | 4.4, 17.6 |
+| the same in the simulator | 4.5, 18.2 | 4.4, 17.6 |
+| delivery to ack: typical, slowest 1% in scenario hours | 3.7, 21.9 | 3.4, 21.8 |
+| link bytes from stations, between relays, and for control, in GB | 134, 278, 12 | 130, 237, **45** |
+| field machines: computing, other CPU, disk, waiting for a peer | 13%, 9%, 12%, 30% | 15%, 8%, 12%, 34% |
+| leader: computing, disk | 16%, 27% | 15%, 28% |
+| peak RSS: station, relay, base in MB | 218, 110, 382 | 193, **128,** 392 |
+
+The last machines were last because of their stations' timetables and faults. The second run ended after 4.3 scenario days, before the last acks had returned. **Its largest relay had 122 MiB, which meets the target narrowly,
+and its control bytes were nearly four times those of the first.** That is about 400 kB more for each contact, where the simulator had predicted 17 kB for the acks. I did not trace the difference.
+
+During the first run, with 2 million files delivered and 1,600 arriving each second, I timed 45 commands at the leader and at a follower, and the commands of a station and a relay.
+`request list`, `prune` and `scenario export` printed nothing within 5 s, and [the first two read the whole history](query-costs.md). `legs --by node` and `verify` took 1.2 s, searches 0.3 to 1.0 s,
+and the rest under 0.3 s. At the station and the relay, nothing took over 0.4 s. The pages were off, and were timed on generated stores instead.
+
+## Limit again
+
+The loads are those of the second series with new seeds, at 38a222f7. Times count from the burst's start, so 60 s is the limit.
+
+| | burst alone: single, group | with the ramp: single, group with a power cut |
+| --- | --- | --- |
+| last file in s | **65.5, 86.7** | **90, 144** |
+| the same in the second series | 70, 80 | 110, 131 |
+| offer to delivery, typical in s | 4.4, 13 | 11, 39 |
+| the same, slowest 1% | 13, 34 | 53, 118 |
+| delivery to ack, typical in s | 0.4, 1.2 | 0.5, 1.0 |
+| the same, slowest 1% | 8.0, 3.8 | 8.1, 6.6 |
+| single base: computing, other CPU, disk, sending, waiting for a peer | 42%, 9%, 17%, 3%, 21% | 20%, 15%, 21%, 38%, 0% |
+| first leader: the same | 38%, 10%, 23%, 2%, 17% | 17%, 24%, 26%, 26%, 0% |
+
+All stations again finished within a second of each other. The single base gained from [longer batches](base-batch-extension.md), and the group did not. Its machines were others than in the second series, and it
+had one field machine fewer than the single base, so these runs cannot show a regression. [The group's entry](base-group-throughput.md) has alternating runs.
+
+The leader lost its power at 198 s, 2 s before the ramp's peak, and was back 9 s later. Another member served after 1.5 s. **The member that returned now got every file,** because the others
+[keep its content while their disks have room](base-group-absent-member.md). It was absent for 15 s in the earlier runs.
+
+**`merge-parts` reported 18 files as delivered twice in that member's tree,** all at its restart. The harness records a file, and then removes it without a sync. A cut that undoes both the removal and the base's rename
+therefore shows it the file again, with a new change time, and no base could prevent that. But a real repeat would look the same. So I built a harness that removes and syncs first and records afterwards,
+which can miss a file but never sees one twice by its own fault. With that, 900,000 files from 120 stations went through six power cuts at 612bca0b, two of each member and three of the leader. No file
+appeared twice, and one tree had all of them. The other two lacked 369 and 5,234 records, which is at most a second of deliveries. I infer that those were removed but not yet recorded, and did not trace them.
+That harness is not committed, because it reports those gaps after every cut, and its syncs disturb the timing.
+
+## Histories
+
+The [single base's](promise-check-of-0.5.0.md) and the [group's](base-group-simulation.md#the-sweeps) entries have the results. 20,000 histories of a group took about 27,000 CPU seconds, and 100,000 of a single base 48,000.

@@ -69,10 +69,10 @@ free at one instant, and the floors of the other accounts then came on top. An a
 
 | build, one run each on that load | length in s | peak RSS in MiB | samples of 50 ms above 257 MiB |
 | --- | --- | --- | --- |
-| ebd83c81 | first 2,846 | 281 | 70 |
+| ebd83c81 | first 2,846; all 8,170 | 281 | 70; 2,629 |
 | floors (7b195a9b); relays on 8 machines | 715 | 263 | 0 |
 | floors, and a soft limit of 200 MiB instead of 208 (not committed) | 586 | 281 | 7 |
 
-**The target is still missed, for fractions of a second,** and these runs are too few to show that the floors help. In the last, the live heap rose from 182 to 204 MiB within one sample, and was 192 three samples later.
+**The target is still missed.** The first build was above it for two minutes in all, and the later runs are too short to show that the floors help. In the last, the live heap rose from 182 to 204 MiB within one sample, and was 192 three samples later.
 I infer that a collection counts both a pass's released buffers and their successors. The soft limit follows that figure, so it returns no pages just then. Buffers outside the Go heap would avoid
 this, but every use after a release would then be a crash. 35 MiB of the RSS are pages of the executable.

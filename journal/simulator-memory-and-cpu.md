@@ -68,3 +68,14 @@ A quarter of `regional`, with one day of files and the new seeds 71 to 73, on on
 ## What stands in the way of 8 GB
 
 At hour 18, 3.8 GB were live, and that was still growing. The hints' indexes had 1.3 GB, the stored files 0.8 GB, and the outlines 0.3 GB. Two weeks add 2.1 GB for the rows and outcomes of 14 million files.
+
+## Whole runs
+
+On idle VMs with 8 cores, seed 51, one run each:
+
+| Commit | `regional` | Wall s | CPU s | Peak GB |
+| --- | --- | --- | --- | --- |
+| before these changes, another seed | two days of files | 1,224 | 5,708 | 14.4 |
+| 41bf2386 | the same | 963 | 5,473 | 8.3 |
+| a0296a0a | the same | 867 | 4,973 | 8.3 |
+| a0296a0a | two weeks, stopped unfinished | 5,985 | 36,132 | 14.8 |

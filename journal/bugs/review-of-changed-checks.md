@@ -74,3 +74,12 @@ Another model, which had written none of them, read these.
 
 The four of [522b87e](random-check-failures-522b87e.md) passed once more, which proves nothing because a seed fixes no timing. [The check of 0.5.0](../promise-check-of-0.5.0.md#errors-of-the-checks)
 lists 5201145 and 5301608 as errors of the checker, but did not find why a relay's dropped piece had no exemption. It traced 5301938 only to its restore.
+
+These failed at f3528706, where they replay. They have no test.
+
+| Seed | Symptom | What the trace suggests |
+| --- | --- | --- |
+| 4715787, `-enable base-group` | The hook last ran for an older version of two paths. | A former leader still ran hooks 12 s after its successor's election, which the promises list as a limit. Not confirmed. |
+| 4713393, `-enable base-group` | One member's `index.log` has the same size as the others', but other bytes. | Not read. The history has bit rot and full disks. |
+| 6203722 | A requested file did not arrive again. | Not read. The history has a restore and a lost station. |
+| 6218868 | The remote has an older version as the current one. | The path went through A, B, A, C, A, and the last two arrived 60 ms apart, with concurrent and failing hooks. |
